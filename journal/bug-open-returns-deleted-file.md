@@ -6,3 +6,6 @@
 - **Fix:** Each OPEN reads the inode after the report. A slow create does so too, also in the library, and fails with EIO: it has been applied, so repeating it would undo the removal.
 - **Test:** `test_open_returns_no_file_that_was_deleted_before_its_request`, and `LateReportOfADeletedNewFileFails`.
 - **Cost:** Root's `open` reads the inode, as that of other users did. Not timed.
+
+`test_open_creates_a_file_again_that_was_deleted_during_a_pause` failed twice on a busy machine, the second time with exactly that EIO: the pause fell between the mount's own create and its report.
+The test now accepts EIO if the mount has logged this cause, and no other error.

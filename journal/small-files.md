@@ -74,3 +74,17 @@ The same three runs, each value one run. CPU is in ms for a publish, for all 12 
 Both stay on by default, and `server_polling` and `mount_polling` turn them off. A mount's polling costs 1.2 ms for a publish and gains about 10% for one thread.
 Spread over 4,000 render nodes, 1,250 publishes a second make that 0.04% of one core on each (computed). It happens while the caller waits, and stops for 200 ms once another thread wants the core.
 The servers' polling costs 3.5 cores in all at that rate, and gains about 20%. It is worth turning off where servers share machines with other work.
+
+## The announcement of an unlink cost a busy set its margin
+
+`RestartBlocksNoCallFor200Milliseconds` failed with a call of 2,331 ms. Three more requests in about 49 sufficed: at the end of a catch-up, settling took over 3 s, the servers took the changes over, and the set collapsed.
+The test ran with its start shifted by multiples of 137 ms. Runs that were stopped early had covered about half of it.
+
+| an unlink is announced | slowest call of each run, ms |
+|---|---|
+| always | 2,331; 388; 136 (stopped early) |
+| never | under 100 in four runs (stopped early) |
+| unless the set has a queue or a replica that is catching up | 674; under 100 in three runs (stopped early) |
+| **the same, and only while the directory has unsettled changes of this client and the file has none** | 77; 186; 99 |
+
+The last rule keeps the round trips of `rm -r`. Its rate was measured before this change.

@@ -1,15 +1,17 @@
 """What a frozen or dead mount keeps."""
 
 import contextlib
+import errno
 import fcntl
 import functools
 import os
+import re
 import signal
 import time
 
 import pytest
 
-from local_cluster import run_until_exit
+from local_cluster import run_until_exit, wait_until
 from posix_support import open_descriptor
 
 # Above the lifetime of an orphan that is not open, and the timeout of a lock.
@@ -65,7 +67,16 @@ def test_open_creates_a_file_again_that_was_deleted_during_a_pause(start_routed_
 
     def create_repeatedly(path, stop_event):
         while not stop_event.is_set():
-            os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+            try:
+                os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+            except OSError as error:
+                # A call that has itself created the deleted file must not create it again.
+                assert error.errno == errno.EIO
+                wait_until(has_lost_own_file, "the log line of a file that was deleted after its creation")
+
+    def has_lost_own_file():
+        log = (cluster.directory / "c0.log").read_text()
+        return re.search("was created, but cannot be kept open: .* has been deleted", log)
 
     def create_and_remove(path, stop_event):
         while not stop_event.wait(0.1):

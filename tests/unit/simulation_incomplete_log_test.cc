@@ -563,9 +563,10 @@ TEST_F(IncompleteLogTest, PowerCutAfterTheChoiceOfAMoveNeedsNoSecondCommand) {
     GetServer(1).Crash(CrashType::kPowerLoss);
     const Membership current = GetSet().GetMembership();
     const Membership moved = current.MakeSuccessor(1, {0, 1, "moved:1", JoinCause::kMove});
-    for (const size_t index : {0, 2})
+    for (const size_t index : {0, 2}) {
       EXPECT_TRUE(
           co_await CallReplica(GetSet(), index, ProposeMembershipRequest{current.epoch, {1, 1}, moved}));
+    }
     for (const size_t index : {0, 2}) GetServer(index).Crash(CrashType::kPowerLoss);
     cluster_.AddReplacement(1, "moved:1");
     for (const size_t index : {0, 2}) GetServer(index).Start();

@@ -90,6 +90,7 @@ class SmallFileCostTest : public testing::Test, public SmallFileRun {
     for (const Duration delay : {200us, 600us}) {
       const FileId directory_id = co_await MakeDirectory({kRootId, std::to_string(delay.count())}, 4);
       std::vector<Location> locations;
+      locations.reserve(kFileCount);
       for (int index = 0; index < kFileCount; ++index)
         locations.push_back({directory_id, fmt::format("frame{:03}", index)});
       for (const Location& location : locations) {
