@@ -7,5 +7,5 @@
 - **Test:** `test_open_returns_no_file_that_was_deleted_before_its_request`, and `LateReportOfADeletedNewFileFails`.
 - **Cost:** Root's `open` reads the inode, as that of other users did. Not timed.
 
-`test_open_creates_a_file_again_that_was_deleted_during_a_pause` failed twice on a busy machine, the second time with exactly that EIO: the pause fell between the mount's own create and its report.
-The test now accepts EIO if the mount has logged this cause, and no other error.
+`test_open_creates_a_file_again_that_was_deleted_during_a_pause` failed twice on a busy machine, the second time with exactly that EIO: the pause fell between the mount's own create and its report. The first was an EIO whose log was not kept.
+The test now accepts EIO from the call that spans the pause, if the mount has logged this cause and no other.

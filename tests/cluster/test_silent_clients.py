@@ -67,16 +67,17 @@ def test_open_creates_a_file_again_that_was_deleted_during_a_pause(start_routed_
 
     def create_repeatedly(path, stop_event):
         while not stop_event.is_set():
+            start_time = time.monotonic()
             try:
                 os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
             except OSError as error:
-                # A call that has itself created the deleted file must not create it again.
-                assert error.errno == errno.EIO
-                wait_until(has_lost_own_file, "the log line of a file that was deleted after its creation")
+                # A paused call that has itself created the deleted file must not create it again.
+                assert error.errno == errno.EIO and time.monotonic() - start_time >= SILENCE_SECONDS
+                wait_until(list_failures, "the log line of the failure")
+                assert all(re.search("was created, but .* been deleted", line) for line in list_failures())
 
-    def has_lost_own_file():
-        log = (cluster.directory / "c0.log").read_text()
-        return re.search("was created, but cannot be kept open: .* has been deleted", log)
+    def list_failures():
+        return re.findall(r"a request of process \d+ failed.*", cluster.read_logs()["c0.log"])
 
     def create_and_remove(path, stop_event):
         while not stop_event.wait(0.1):
