@@ -19,6 +19,7 @@
 #include "server/node/request_rules.h"
 #include "server/node/retired_store.h"
 #include "server/node/server_faults.h"
+#include "server/replica/blob_reads.h"
 #include "server/replica/disk_monitor.h"
 
 namespace mendfs {
