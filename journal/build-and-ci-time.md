@@ -38,6 +38,12 @@ Cluster tests that load the machine run 4 at a time, and the others 16. Each run
 Simulations then got niceness 10 instead of 5, and the second test's file moved to the small pool.
 In that run the tests alone took 169 CPU-minutes under AddressSanitizer, and the 126 busy cluster tests 589 s. Those two bound a run with warm caches.
 
+Beside the other stages, `RepairLeavesAUsableTree` then exceeded its 1,200 s under AddressSanitizer, so the sanitized unit tests now come last.
+With warm caches, the stages before them took 876 s in one run, in which the optimized stage failed. So the whole run **misses the goal of 15 minutes**.
+The longest chain is the profile's training, the link with LTO and the busy cluster tests. Even a changed comment in a central header invalidates nearly every result of clang-tidy, whose cache hashes file contents.
+
+With `pytest -v`, xdist 3.1 can start a worker outside the main thread. Python 3.11.2 then ends each of its forked `multiprocessing` children with status 1, which looks like a failure of the product.
+
 ## The rebuild after a change of `messages.h`
 
 All targets without ccache, one run each on an idle machine with 32 cores: 160 s and 77 CPU-minutes before, 96 s and 35 CPU-minutes after.
