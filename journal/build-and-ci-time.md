@@ -40,7 +40,8 @@ In that run the tests alone took 169 CPU-minutes under AddressSanitizer, and the
 
 Beside the other stages, `RepairLeavesAUsableTree` then exceeded its 1,200 s under AddressSanitizer, so the sanitized unit tests now come last.
 With warm caches, the stages before them took 876 s in one run, in which the optimized stage failed. So the whole run **misses the goal of 15 minutes**.
-The longest chain is the profile's training, the link with LTO and the busy cluster tests. Even a changed comment in a central header invalidates nearly every result of clang-tidy, whose cache hashes file contents.
+The longest chain is the profile's training, the link with LTO and the busy cluster tests. At load averages above 140, `test_connections_that_a_firewall_forgot_are_replaced` exceeded its limit of 1 s in two runs, by 2 and 58 ms. The busy tests therefore now run by themselves, which adds about 10 minutes.
+Even a changed comment in a central header invalidates nearly every result of clang-tidy, whose cache hashes file contents.
 
 With `pytest -v`, xdist 3.1 can start a worker outside the main thread. Python 3.11.2 then ends each of its forked `multiprocessing` children with status 1, which looks like a failure of the product.
 
