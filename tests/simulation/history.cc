@@ -6,6 +6,8 @@
 #include <cstring>
 #include <string_view>
 
+#include "base/error_codes.h"
+
 namespace mendfs {
 namespace {
 
@@ -92,7 +94,7 @@ std::string FormatCall(const RecordedOperation& operation) {
 
 std::string_view FormatStatus(const RecordedOperation& operation) {
   if (operation.return_index == kNoEvent) return "no return";
-  return operation.error_code == 0 ? "ok" : strerrorname_np(operation.error_code);
+  return operation.error_code == 0 ? "ok" : strerrorname_np(ToErrno(operation.error_code));
 }
 
 std::string FormatOutcome(const RecordedOperation& operation) {

@@ -188,7 +188,8 @@ class IsolatedSetTest : public UnlinkedServersTest,
 
 // The delays cover each step of a publication. One reader holds a lease, and the other is new.
 TEST_P(IsolatedSetTest, ChangeOfADeadClientShowsWheneverTheLinksFail) {
-  const auto [inode_set_index, isolated_set_index] = GetParam();
+  const size_t inode_set_index = std::get<0>(GetParam());
+  const size_t isolated_set_index = std::get<1>(GetParam());
   const auto scenario = [&]() -> Task<> {
     const FileId directory_id = co_await MakeDirectoryOnSet(kRootId, inode_set_index);
     Session& reader = cluster_.AddClient("reader").GetSession();
