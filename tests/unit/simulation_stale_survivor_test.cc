@@ -136,12 +136,20 @@ class StaleSurvivorRun : public DirectedRun {
   std::set<FileId> visited_ids_;
 };
 
-TEST(SimulatedStaleSurvivorTest, RepairLeavesAUsableTree) {
-  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+constexpr uint64_t kSeedsPerTest = 10;
+
+// The parameter is the first seed.
+class SimulatedStaleSurvivorSeedTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SimulatedStaleSurvivorSeedTest, RepairLeavesAUsableTree) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     StaleSurvivorRun(seed).ExpectUsableTree();
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedStaleSurvivorSeedTest,
+                         testing::Range<uint64_t>(0, 100, kSeedsPerTest));
 
 TEST(SimulatedStaleSurvivorTest, RepairFindsNothingInAnIntactTreeThatClientsChange) {
   for (uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
