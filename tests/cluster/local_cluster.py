@@ -113,6 +113,7 @@ class Cluster:
                  mount_options: str = "rw") -> None:
         self.mount_options = mount_options
         self.directory = directory
+        self.initial_set_count = set_count
         self.set_count = set_count
         self.server_count = 3 * set_count
         self.config = directory / "cluster.toml"
@@ -137,13 +138,18 @@ class Cluster:
             run_mendfs("cluster", "up", self.directory, "--sets", self.set_count, "--mounts", 0)
             self.stop()
             apply_test_memory_bytes(self.config)
-        run_mendfs("cluster", "up", self.directory, "--sets", self.set_count, "--mounts", len(self.mounts),
-                   "-o", self.mount_options)
+        run_mendfs("cluster", "up", self.directory, "--sets", self.initial_set_count,
+                   "--mounts", len(self.mounts), "-o", self.mount_options)
         self._stopped_server_indexes.clear()
 
     def stop(self) -> None:
         run_mendfs("cluster", "down", self.directory)
         self._stopped_server_indexes.update(range(self.server_count))
+
+    def add_set(self) -> None:
+        run_mendfs("cluster", "add-set", self.directory)
+        self.set_count += 1
+        self.server_count += 3
 
     def control_server(self, action: ServerAction, *server_indexes: int,
                        command_prefix: Sequence[object] = ()) -> None:
@@ -203,6 +209,12 @@ class Cluster:
 
     def get_heal_status(self) -> dict[str, Any]:
         return parse_report(run_mendfs("heal", "status", "--config", self.config, "--json"))
+
+    def get_rebalance_status(self) -> dict[str, Any]:
+        return parse_report(run_mendfs("rebalance", "status", "--config", self.config, "--json"))
+
+    def wait_for_rebalance(self, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> None:
+        run_mendfs("rebalance", "wait", "--config", self.config, timeout_seconds=timeout_seconds)
 
     def run_frame_load(self, duration_seconds: float, *options: object) -> dict[str, Any]:
         """Runs frame_load on all mounts. A verification failure or a blocked thread raises an error."""
