@@ -19,7 +19,6 @@ inline constexpr FeatureLevel kSharedNameRegistersLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kSlotMovesLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kProjectsLevel = kNextFeatureLevel;  // With usage and quotas.
 inline constexpr FeatureLevel kTrashLevel = kNextFeatureLevel;
-inline constexpr FeatureLevel kClientCountersLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kAccessControlListsLevel = kNextFeatureLevel;
 
 // Each feature owns a block of numbers, which it takes in rising order as request codes, as status codes, and
@@ -35,7 +34,7 @@ inline constexpr FeatureLevel kAccessControlListsLevel = kNextFeatureLevel;
 //   slot moves                       150-169    HeaderExtension 3, the version of the slot map
 //   projects, usage and quotas       170-179    AcceptRequest's extension 5-6
 //   trash                            180-189
-//   client counters                  190-199
+//   client counters                  192-199
 //   access control lists             200-209
 
 }  // namespace mendfs

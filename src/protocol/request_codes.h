@@ -74,6 +74,8 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<SkipPeerRequest>{52},
     CodeOf<GetPublicationAgeRequest>{53},
     CodeOf<ListAnnouncedUnlinksRequest>{54},
+    CodeOf<GetHostTrafficRequest>{190},
+    CodeOf<DescribeHostsRequest>{191},
 };
 // clang-format on
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "rpc/traffic_class.h"
 
 namespace mendfs {
 namespace {
@@ -28,6 +29,14 @@ size_t EstimateRequestBytes(const Request& request, size_t message_bytes) {
   return kCoroutineBytes + message_bytes + std::min(reply_bytes, kMaxBatchBytes);
 }
 
+// `mendfs top` and the monitor would otherwise list themselves.
+bool IsMonitoringRequest(const Request& request) {
+  return std::holds_alternative<PingRequest>(request) || std::holds_alternative<StatusRequest>(request) ||
+         std::holds_alternative<AnnounceChannelRequest>(request) ||
+         std::holds_alternative<GetHostTrafficRequest>(request) ||
+         std::holds_alternative<DescribeHostsRequest>(request);
+}
+
 }  // namespace
 
 class RpcServer::Endpoint final : public ConnectionHandler {
@@ -36,10 +45,13 @@ class RpcServer::Endpoint final : public ConnectionHandler {
       : remote_end(connection->GetRemoteEnd()), server_(server), id_(id), connection_(std::move(connection)) {
     connection_->SetHandler(*this);
     if (remote_end.uses_second_key) ++server_.second_key_connection_count_;
+    if (connection_->GetRemoteRole() == Role::kClient)
+      traffic = &server_.host_traffic_.AddConnection(remote_end.program, connection_->GetRemoteAddress());
   }
 
   ~Endpoint() override {
     if (remote_end.uses_second_key) --server_.second_key_connection_count_;
+    if (traffic != nullptr) server_.host_traffic_.RemoveConnection(remote_end.program);
   }
 
   bool IsOutdated() const {
@@ -57,6 +69,7 @@ class RpcServer::Endpoint final : public ConnectionHandler {
   }
 
   const RemoteEnd remote_end;
+  HostTraffic* traffic = nullptr;  // Null with the admin key.
   size_t reserved_bytes = 0;
   absl::flat_hash_map<RequestId, bool> is_cancelled_by_id;  // The running reads of blobs.
 
@@ -66,9 +79,13 @@ class RpcServer::Endpoint final : public ConnectionHandler {
       RefuseOutdatedCaller();
     } else if (Result<RequestEnvelope> envelope = DecodeRequest(message)) {
       if (!AdmitFeatureLevels(*envelope)) return;
-      const Caller caller{id_, envelope->id, connection_->GetRemoteRole(),
+      const Caller caller{id_,
+                          envelope->id,
+                          connection_->GetRemoteRole(),
                           EstimateRequestBytes(envelope->request, message.GetSize()),
-                          std::holds_alternative<ReadBlobsRequest>(envelope->request)};
+                          std::holds_alternative<ReadBlobsRequest>(envelope->request),
+                          traffic != nullptr && !IsMonitoringRequest(envelope->request)};
+      if (caller.is_counted) CountRequest(envelope->request, message.GetSize());
       if (caller.is_cancellable) is_cancelled_by_id.emplace(caller.request_id, false);
       reserved_bytes += caller.reserved_bytes;
       server_.reserved_bytes_ += caller.reserved_bytes;
@@ -83,6 +100,12 @@ class RpcServer::Endpoint final : public ConnectionHandler {
         Send(EncodeMessage(ReplyHeader{.id = request_id, .status = Status::kMalformed}));
       }
     }
+  }
+
+  void CountRequest(const Request& request, size_t message_bytes) const {
+    ++traffic->request_count;
+    traffic->write_count += std::holds_alternative<AcceptRequest>(request) ? 1 : 0;
+    traffic->request_bytes += message_bytes;
   }
 
   // Learns the levels of the caller, or refuses the request and returns false. Only the admin key can make
@@ -212,6 +235,13 @@ bool RpcServer::IsAbandoned(const Caller& caller) const {
 }
 
 void RpcServer::Close(ConnectionId connection_id) { endpoints_.erase(connection_id); }
+
+void RpcServer::SendToCaller(const Caller& caller, const Fragments& message) {
+  const auto endpoint = endpoints_.find(caller.connection_id);
+  if (endpoint == endpoints_.end()) return;
+  if (caller.is_counted) endpoint->second->traffic->reply_bytes += CountBytes(message);
+  endpoint->second->Send(message);
+}
 
 void RpcServer::Send(ConnectionId connection_id, const Fragments& message) {
   if (const auto endpoint = endpoints_.find(connection_id); endpoint != endpoints_.end())

@@ -13,6 +13,7 @@
 #include "base/scheduler.h"
 #include "rpc/corruption_log.h"
 #include "rpc/envelope.h"
+#include "rpc/host_traffic_table.h"
 
 namespace mendfs {
 
@@ -24,7 +25,8 @@ struct Caller {
   Role role = Role::kClient;
   size_t reserved_bytes = 0;  // Counted against the limits of RpcServer until the reply.
   bool is_cancellable = false;
-  Duration queue_delay{};  // For how long the request has waited to start.
+  bool is_counted = false;  // In the traffic of its host.
+  Duration queue_delay{};   // For how long the request has waited to start.
 };
 
 class RpcServer {
@@ -44,6 +46,7 @@ class RpcServer {
   // False also if the caller no longer supports the required feature level.
   bool IsConnected(const Caller& caller) const;
   ProgramList ListOlderPrograms(const ListOlderProgramsRequest& request) const;
+  const HostTrafficTable& GetHostTraffic() const { return host_traffic_; }
   // Affects only a read of blobs that is still running.
   void CancelRead(ConnectionId connection_id, RequestId request_id);
   // The caller has cancelled its read of blobs, or has disconnected.
@@ -61,11 +64,11 @@ class RpcServer {
     if (is_abandoned) header.status = Status::kBusy;
     header.extension = HeaderExtension::Make(network_->feature_levels.Get());
     if (header.status != Status::kOk) {
-      Send(caller.connection_id, EncodeMessage(header));
+      SendToCaller(caller, EncodeMessage(header));
     } else if constexpr (std::is_same_v<Reply, ServerStatus>) {
-      Send(caller.connection_id, EncodeMessage(header, CompleteStatus(*outcome)));
+      SendToCaller(caller, EncodeMessage(header, CompleteStatus(*outcome)));
     } else {
-      Send(caller.connection_id, EncodeMessage(header, *outcome));
+      SendToCaller(caller, EncodeMessage(header, *outcome));
     }
   }
 
@@ -77,6 +80,7 @@ class RpcServer {
   class Endpoint;
 
   void FinishRequest(const Caller& caller);
+  void SendToCaller(const Caller& caller, const Fragments& message);
   ServerStatus CompleteStatus(ServerStatus status) const;
 
   RequestHandler handle_request_;
@@ -86,6 +90,7 @@ class RpcServer {
   size_t reserved_bytes_ = 0;
   uint32_t second_key_connection_count_ = 0;
   ConnectionId last_connection_id_ = 0;
+  HostTrafficTable host_traffic_;
   absl::btree_map<ConnectionId, std::unique_ptr<Endpoint>> endpoints_;
   std::unique_ptr<Listener> listener_;
 };

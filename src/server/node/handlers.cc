@@ -333,6 +333,17 @@ Task<Outcome<ListBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
   co_return prefixes;
 }
 
+Task<Outcome<HostTrafficReply>> Server::Handle(const Caller& /*caller*/,
+                                               const GetHostTrafficRequest& /*request*/) const {
+  co_return HostTrafficReply{(replica_.scheduler.GetTime() - start_time_).count(),
+                             rpc_server_.GetHostTraffic().PackTraffic()};
+}
+
+Task<Outcome<DescribeHostsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                          const DescribeHostsRequest& request) const {
+  co_return rpc_server_.GetHostTraffic().DescribeHosts(request.host_ids);
+}
+
 Task<Outcome<ProgramList>> Server::Handle(const Caller& /*caller*/,
                                           const ListOlderProgramsRequest& request) const {
   co_return rpc_server_.ListOlderPrograms(request);

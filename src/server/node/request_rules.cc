@@ -74,6 +74,10 @@ bool HasValidFields(const PublishSummariesRequest& request) {
          });
 }
 
+bool HasValidFields(const DescribeHostsRequest& request) {
+  return request.host_ids.size() <= kMaxDescribedHostCount;
+}
+
 bool HasValidFields(const KeepOpenRequest& request) { return AreValidBuckets(request.buckets); }
 
 bool HasValidFields(const ScanRequest& request) {

@@ -22,7 +22,8 @@ inline constexpr bool kNeedsVotingReplica =
               RenewLockRequest, ReachabilityReport, SurveyClientsRequest, CancelRequest,
               AnnounceChannelRequest, ListBlobWindowRequest, ReadBlobWindowRequest, ScanLostRangeRequest,
               ListOlderProgramsRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
-              SkipPeerRequest, ListClientsRequest, FetchOpenFilesRequest, ListAnnouncedUnlinksRequest>;
+              SkipPeerRequest, ListClientsRequest, FetchOpenFilesRequest, ListAnnouncedUnlinksRequest,
+              GetHostTrafficRequest, DescribeHostsRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>

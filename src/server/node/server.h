@@ -107,6 +107,9 @@ class Server {
                                                      const ListBlobOffersRequest& request);
   Task<Outcome<AddressState>> Handle(const Caller& caller, const ConnectBackRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const RecordMoveRequest& request);
+  Task<Outcome<HostTrafficReply>> Handle(const Caller& caller, const GetHostTrafficRequest& request) const;
+  Task<Outcome<DescribeHostsRequest::Reply>> Handle(const Caller& caller,
+                                                    const DescribeHostsRequest& request) const;
   Task<Outcome<ProgramList>> Handle(const Caller& caller, const ListOlderProgramsRequest& request) const;
   Task<Outcome<FeatureLevels>> Handle(const Caller& caller, const StoreFeatureLevelsRequest& request);
   Task<Outcome<ListUndecidedKeysReply>> Handle(const Caller& caller, const ListUndecidedKeysRequest& request);
