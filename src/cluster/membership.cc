@@ -87,6 +87,15 @@ Membership MakeInitialMembership(size_t set_index) {
   return membership;
 }
 
+Membership MakeInitialMembership(const ClusterMap& map, size_t set_index) {
+  Membership membership;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    membership.members[index].server_index =
+        static_cast<uint32_t>(map.GetInitialServerIndex(set_index * kReplicaCount + index));
+  }
+  return membership;
+}
+
 MemberId DrawMemberId(Scheduler& scheduler) {
   return static_cast<MemberId>(scheduler.DrawRandom()) | kMinDrawnId;
 }

@@ -87,7 +87,9 @@ struct Membership {
   static constexpr Epoch kHistoryMarker = UINT32_MAX;
 };
 
+// REQUIRES: the cluster was formatted with the set.
 Membership MakeInitialMembership(size_t set_index);
+Membership MakeInitialMembership(const ClusterMap& map, size_t set_index);
 MemberId DrawMemberId(Scheduler& scheduler);
 HistoryId DrawHistoryId(Scheduler& scheduler);
 // For the first membership of a history, whose stores have reached `epoch`. It exceeds the changes of members

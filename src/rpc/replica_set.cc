@@ -29,10 +29,10 @@ ReplicaSet::ReplicaSet(ClusterClient& cluster, size_t set_index)
     : cluster_(cluster),
       set_index_(set_index),
       silence_hedge_delay_(cluster.timing.hedge_delay),
-      membership_(MakeInitialMembership(set_index)),
-      channels_{Channel(*this, 0, cluster.map.set_addresses[set_index][0]),
-                Channel(*this, 1, cluster.map.set_addresses[set_index][1]),
-                Channel(*this, 2, cluster.map.set_addresses[set_index][2])},
+      membership_(MakeInitialMembership(cluster.map, set_index)),
+      channels_{Channel(*this, 0, membership_.members[0].GetAddress(cluster.map)),
+                Channel(*this, 1, membership_.members[1].GetAddress(cluster.map)),
+                Channel(*this, 2, membership_.members[2].GetAddress(cluster.map))},
       prober_(*this, cluster.scheduler),
       upload_limiter_(*this, cluster.scheduler) {}
 
