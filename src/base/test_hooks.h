@@ -64,6 +64,33 @@ enum class SafetyRule : uint8_t {
   kUnstableMembersAreLimited,       // Many slow or flapping members are replaced at once.
   kAbsencesAddUp,                   // A flapping member is never replaced.
   kFlappingMemberStaysRetired,      // It displaces its successor.
+  kGateRefusesAccepts,              // An old client writes at the source after the move.
+  kGateRefusesReads,                // It reads there.
+  kTwoWitnesses,                    // The image of a slot misses an acknowledged write.
+  kWitnessIsSealed,                 // The same.
+  kImageTakesHigherVersion,         // The same.
+  kWitnessFollowsChosenSeal,        // An unchosen seal is undone after its replica was a witness.
+  kWitnessHasNoLease,               // A cached value outlives the move.
+  kWitnessHasTracker,               // A restarted replica reports no change.
+  kTrackerKeepsTombstones,          // A file revives whose tombstone the source has dropped.
+  kAbortDiscardsWitnesses,          // The mover commits an image from before an abort.
+  kCommitComparesSeal,              // The same.
+  kReopenFollowsChosenAbort,        // Replicas serve on an unchosen gate, and the commit wins.
+  kOpenFollowsChosenCommit,         // The abort wins after the destination has opened.
+  kLearnerCopiesGate,               // A rebuilt replica and a lagging one serve a moved slot.
+  kCommitFollowsImports,            // The destination opens without a record.
+  kMoveIdIncreases,                 // A frozen mover disturbs its successor.
+  kSealChecksMoveId,                // The same.
+  kImportChecksMoveId,              // The same.
+  kScanCoversThreeReplicas,         // The import of a dead mover revives a deleted file.
+  kBlobsFollowLastImport,           // The destination lacks a blob that it has freed during the move.
+  kGateCarriesHorizon,              // An absent key loses its fence and its history.
+  kCollectorNeedsOwnedGate,         // A set without the client's report deletes an open file.
+  kCollectorIgnoresRedirect,        // The same.
+  kOrphansHaveGracePeriod,          // The same.
+  kGateIsCheckedAfterWait,          // A request that has waited passes a gate that was sealed meanwhile.
+  kUnlinksFollowSlot,               // A replaced file shows its old link count after a move.
+  kShardChangesFollowSlot,          // A directory's times go back after a move.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

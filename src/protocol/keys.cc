@@ -65,6 +65,12 @@ Key MakeAllocatorKey(Slot slot) { return MakeKey(slot, KeyKind::kAllocator, 0); 
 
 Key MakeMoveLockKey() { return MakeKey(0, KeyKind::kMoveLock, 0); }
 
+Key MakeSlotGateKey(Slot slot) { return MakeKey(slot, KeyKind::kSlotGate, 0); }
+
+Key MakeLayoutKey() { return MakeKey(0, KeyKind::kLayout, 0); }
+
+Key MakeSlotPrefix(uint32_t slot) { return {static_cast<char>(slot >> 8U), static_cast<char>(slot)}; }
+
 Result<> CheckName(std::string_view name) {
   if (name.empty()) return MakeError(ENOENT, "the name is empty");
   if (name.size() > kMaxNameBytes) {
@@ -77,8 +83,7 @@ Result<> CheckName(std::string_view name) {
 }
 
 bool IsValidKey(std::string_view key) {
-  if (key.size() < kFixedBytes || GetSlot(key) >= kSlotCount || GetKind(key) > KeyKind::kMoveLock)
-    return false;
+  if (key.size() < kFixedBytes || GetSlot(key) >= kSlotCount || GetKind(key) > KeyKind::kLayout) return false;
   const size_t name_size = key.size() - kFixedBytes;
   return GetKind(key) == KeyKind::kEntry ? name_size >= 1 && name_size <= kMaxNameBytes : name_size == 0;
 }
@@ -98,6 +103,10 @@ bool IsCanonicalKey(std::string_view key) {
              get_shard_index() == HashBytes(GetName(key)) % GetShardCount(file_id);
     case KeyKind::kAllocator:
       return file_id == 0 && GetSlot(key) < kAllocatorCount;
+    case KeyKind::kSlotGate:
+      return file_id == 0;
+    case KeyKind::kLayout:
+      return key == MakeLayoutKey();
     case KeyKind::kMoveLock:
       break;
   }
@@ -167,6 +176,10 @@ std::string FormatKey(std::string_view key) {
       return fmt::format("entry {:?} of directory {}", GetName(key), GetFileId(key));
     case KeyKind::kAllocator:
       return fmt::format("allocator {}", GetSlot(key));
+    case KeyKind::kSlotGate:
+      return fmt::format("gate of slot {}", GetSlot(key));
+    case KeyKind::kLayout:
+      return "layout";
     case KeyKind::kMoveLock:
       break;
   }

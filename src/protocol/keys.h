@@ -23,6 +23,8 @@ enum class KeyKind : uint8_t {
   kEntry,      // One name in a directory.
   kAllocator,  // Hands out blocks of file serial numbers.
   kMoveLock,   // Serializes moves of directories between parents.
+  kSlotGate,   // Admits the requests for its slot. Each set has its own.
+  kLayout,     // The added servers and sets, and the target set of each slot.
 };
 
 inline constexpr uint32_t kMaxShardCount = 128;
@@ -43,6 +45,10 @@ std::vector<Key> MakeGuardKeys(FileId directory_id);
 Key MakeEntryKey(FileId directory_id, std::string_view name);
 Key MakeAllocatorKey(Slot slot);
 Key MakeMoveLockKey();
+Key MakeSlotGateKey(Slot slot);
+Key MakeLayoutKey();
+// Precedes all keys of the slot, and follows those of lower slots. REQUIRES: slot <= kSlotCount.
+Key MakeSlotPrefix(uint32_t slot);
 
 // Fails with the errno of a lookup. Accepts "." and "..", which no entry has.
 Result<> CheckName(std::string_view name);

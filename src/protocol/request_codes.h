@@ -74,6 +74,10 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<SkipPeerRequest>{52},
     CodeOf<GetPublicationAgeRequest>{53},
     CodeOf<ListAnnouncedUnlinksRequest>{54},
+    CodeOf<StartTrackerRequest>{150},
+    CodeOf<PollTrackerRequest>{151},
+    CodeOf<SetLeaseDeadlineRequest>{152},
+    CodeOf<ImportSlotStateRequest>{153},
     CodeOf<GetHostTrafficRequest>{190},
     CodeOf<DescribeHostsRequest>{191},
 };

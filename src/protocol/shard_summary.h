@@ -49,6 +49,11 @@ struct RecentChanges {
   bool operator==(const RecentChanges&) const = default;
 };
 
+struct ShardChanges {
+  Key key;  // Of the guard.
+  RecentChanges changes;
+};
+
 // What one replica knows of the entries under a guard. It is derived from them, not replicated.
 struct ShardSummary {
   RecentChanges recent;

@@ -13,6 +13,10 @@ bool HasContentOfKind(const Value& value, KeyKind kind) {
       return std::holds_alternative<Guard>(value.content);
     case KeyKind::kEntry:
       return std::holds_alternative<Entry>(value.content);
+    case KeyKind::kSlotGate:
+      return std::holds_alternative<SlotGate>(value.content);
+    case KeyKind::kLayout:
+      return std::holds_alternative<EncodedLayout>(value.content);
     case KeyKind::kAllocator:
     case KeyKind::kMoveLock:
       break;
@@ -69,6 +73,7 @@ Clock Value::GetMaxClock() const {
     clock = std::max({clock, intent->id.clock, intent->required_link_id.value_or(OperationId()).clock});
   if (const auto* counter = std::get_if<Counter>(&content))
     std::ranges::for_each(counter->deferred_moves, include, &Intent::id);
+  if (const SlotGate* gate = FindGate()) clock = std::max({clock, gate->horizon, gate->handover_clock});
   const Entry& entry = GetEntry();
   clock = std::max(clock, entry.change_clock);
   if (entry.link) include(entry.link->id);

@@ -18,6 +18,7 @@
 #include "protocol/extent_map.h"
 #include "protocol/keys.h"
 #include "protocol/lock_holders.h"
+#include "protocol/slot_gate.h"
 #include "protocol/version.h"
 
 namespace mendfs {
@@ -153,8 +154,14 @@ struct Counter {
   UnknownFields unknown_fields;
 };
 
+// The content of the layout register.
+struct EncodedLayout {
+  std::string bytes;
+  UnknownFields unknown_fields;
+};
+
 struct Value {
-  std::variant<std::monostate, Inode, Guard, Entry, Counter> content;
+  std::variant<std::monostate, Inode, Guard, Entry, Counter, SlotGate, EncodedLayout> content;
   std::optional<Intent> intent;
   // No operation with a clock at or below this one may commit on, or materialize, this register.
   Clock fence = 0;
@@ -171,6 +178,7 @@ struct Value {
   UnknownFields unknown_fields;
 
   const Inode* FindInode() const { return std::get_if<Inode>(&content); }
+  const SlotGate* FindGate() const { return std::get_if<SlotGate>(&content); }
   bool HasContent() const { return content.index() != 0; }
   // Returns an empty entry if the value has none.
   const Entry& GetEntry() const;

@@ -102,6 +102,19 @@ inline constexpr auto kFields<Counter> = std::tuple{
 };
 
 template <>
+inline constexpr auto kFields<SlotGate> = std::tuple{
+    Field{1, &SlotGate::state},         Field{2, &SlotGate::move_id},
+    Field{3, &SlotGate::seal_id},       Field{4, &SlotGate::other_set_index},
+    Field{5, &SlotGate::horizon},       Field{6, &SlotGate::handover_clock},
+    Field{7, &SlotGate::keeps_orphans}, Field{8, &SlotGate::needs_release},
+};
+
+template <>
+inline constexpr auto kFields<EncodedLayout> = std::tuple{
+    Field{1, &EncodedLayout::bytes},
+};
+
+template <>
 inline constexpr auto kFields<Value> = std::tuple{
     MakeVariantField<Inode>(1, &Value::content),
     MakeVariantField<Guard>(2, &Value::content),
@@ -114,6 +127,8 @@ inline constexpr auto kFields<Value> = std::tuple{
     Field{9, &Value::new_blobs},
     Field{10, &Value::erased_intent_id},
     Field{11, &Value::is_erased_intent_committed},
+    MakeVariantField<SlotGate>(150, &Value::content),
+    MakeVariantField<EncodedLayout>(151, &Value::content),
 };
 
 namespace {

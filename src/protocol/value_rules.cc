@@ -111,6 +111,13 @@ Result<> CheckNewBlobs(const std::vector<BlobId>& blob_ids) {
   return CheckLimit(byte_count, kMaxNewBlobBytes, "bytes of new blobs");
 }
 
+Result<> CheckGate(const Value& value) {
+  const SlotGate* gate = value.FindGate();
+  RETURN_IF_ERROR(Require(gate != nullptr && !value.intent, "a gate has no state, or has an intent"));
+  RETURN_IF_ERROR(Require(gate->state <= GateState::kImporting, "a gate has an unknown state"));
+  return CheckUnknownFields(*gate);
+}
+
 Result<> CheckValue(std::string_view key, const Value& value) {
   // Only a tombstone can remove an invalid key.
   RETURN_IF_ERROR(Require(value.IsTombstone() || IsCanonicalKey(key), "its name or its slot is invalid"));
@@ -119,6 +126,8 @@ Result<> CheckValue(std::string_view key, const Value& value) {
   RETURN_IF_ERROR(CheckNewBlobs(value.new_blobs));
   RETURN_IF_ERROR(CheckUnknownFields(value));
   if (value.intent) RETURN_IF_ERROR(CheckUnknownFields(*value.intent));
+  if (GetKind(key) == KeyKind::kSlotGate) return CheckGate(value);
+  if (const auto* layout = std::get_if<EncodedLayout>(&value.content)) return CheckUnknownFields(*layout);
   if (const Inode* inode = value.FindInode()) return CheckInode(*inode);
   if (const auto* guard = std::get_if<Guard>(&value.content)) return CheckUnknownFields(*guard);
   if (const auto* counter = std::get_if<Counter>(&value.content)) {

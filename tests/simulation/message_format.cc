@@ -17,7 +17,8 @@ namespace {
 constexpr std::array kStatusNames = {
     "ok",        "PREEMPTED", "WRONG_EPOCH",     "GUARD_CLOSED",     "NO_SPACE",
     "BUSY",      "STARTING",  "REBUILDING",      "STALLED",          "MALFORMED",
-    "WRONG_SET", "FORBIDDEN", "UNKNOWN_REQUEST", "OUTDATED_PROGRAM", "LACKS_PREFIX"};
+    "WRONG_SET", "FORBIDDEN", "UNKNOWN_REQUEST", "OUTDATED_PROGRAM", "LACKS_PREFIX",
+    "STALE_MOVE"};
 
 template <typename T>
 std::string FormatField(const T& field);

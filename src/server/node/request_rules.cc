@@ -158,7 +158,8 @@ bool NeedsAdminKey(const Request& request) {
                  FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest,
                  HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
                  ConnectBackRequest, RecordMoveRequest, ListOlderProgramsRequest, StoreFeatureLevelsRequest,
-                 GetPublicationAgeRequest, ListAnnouncedUnlinksRequest>(request);
+                 GetPublicationAgeRequest, ListAnnouncedUnlinksRequest, StartTrackerRequest,
+                 PollTrackerRequest, SetLeaseDeadlineRequest, ImportSlotStateRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {

@@ -116,6 +116,13 @@ class Server {
   Task<Outcome<ReadVersionsRequest::Reply>> Handle(const Caller& caller, const ReadVersionsRequest& request);
   Task<Outcome<ReadReply>> Handle(const Caller& caller, const PrepareRewriteRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const SkipPeerRequest& request);
+  template <typename RequestType>
+    requires kIsAnyOf<RequestType, StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest,
+                      ImportSlotStateRequest>
+  static Task<Outcome<typename RequestType::Reply>> Handle(const Caller& /*caller*/,
+                                                           const RequestType& /*request*/) {
+    co_return tl::unexpected(Status::kUnknownRequest);
+  }
   // For the requests of a Standby.
   template <typename RequestType>
     requires kIsAnyOf<RequestType, ClaimMemberRequest, HandoverRequest>

@@ -12,8 +12,6 @@ constexpr size_t kSlotCountCounter = 8;  // Of the slots from that of the cursor
 constexpr size_t kFileCountCounter = 9;
 constexpr size_t kFileBytesCounter = 10;
 
-Key MakeSlotPrefix(uint64_t slot) { return EncodeBigEndian(slot).substr(sizeof(slot) - sizeof(Slot)); }
-
 }  // namespace
 
 UnqueuedFiles::UnqueuedFiles(Store& store)

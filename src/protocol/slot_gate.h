@@ -1,0 +1,51 @@
+// The register by which a set admits or refuses the requests for one slot.
+#pragma once
+
+#include <cstdint>
+
+#include "base/unknown_fields.h"
+#include "cluster/cluster_map.h"
+#include "cluster/logical_clock.h"
+
+namespace mendfs {
+
+// Rises with each attempt to move a slot. 0 precedes the first one.
+using MoveId = uint32_t;
+
+// The values are stored.
+enum class GateState : uint8_t {
+  kOwned = 0,      // Serves ordinary requests.
+  kSealed = 1,     // This state and the next two park them.
+  kAborted = 2,    // kOwned follows once this state is chosen.
+  kCommitted = 3,  // The move can no longer be aborted.
+  kMoved = 4,      // Redirects them. Admits the imports of `move_id` that store tombstones.
+  kImporting = 5,  // Parks them briefly, and then redirects them. Admits the imports of `move_id`.
+};
+
+// Each set has its own gate for a slot, which is never leased, imported or deleted. A replica acts on the
+// value that it has stored, chosen or not.
+struct SlotGate {
+  GateState state = GateState::kOwned;
+  MoveId move_id = 0;
+  uint64_t seal_id = 0;  // Different for each seal, and not 0.
+  // The source of a kImporting gate, and otherwise the destination of the latest move.
+  uint32_t other_set_index = 0;
+  // The commit sets the next two from the witnesses' replies, and the destination's kOwned gate copies them.
+  Clock horizon = 0;         // At or above the history of every tombstone that an earlier owner has dropped.
+  Clock handover_clock = 0;  // At or above every ballot and observation of an earlier owner.
+  // The set may lack the reports of the slot's open files, so it deletes no orphan.
+  bool keeps_orphans = false;
+  bool needs_release = false;  // A kMoved set may still hold records of the slot.
+  UnknownFields unknown_fields;
+
+  // The gate of a set that has no record of it.
+  static SlotGate MakeInitial(Slot slot, size_t set_index, size_t initial_set_count) {
+    const auto owner_index = static_cast<uint32_t>(slot % initial_set_count);
+    if (owner_index == set_index) return {};
+    return {.state = GateState::kMoved, .other_set_index = owner_index};
+  }
+
+  bool IsForeign() const { return state == GateState::kMoved || state == GateState::kImporting; }
+};
+
+}  // namespace mendfs
