@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "cluster/layout.h"
 #include "config/failure_domains.h"
 #include "config/files.h"
 #include "config/toml_table.h"
@@ -78,7 +79,7 @@ class ConfigParser {
         TomlTable::Create(root, "the top level",
                           {"cluster_id", "client_key_file", "admin_key_file", "second_client_key_file",
                            "second_admin_key_file", "encryption", "server_polling", "mount_polling",
-                           "replace_after_seconds", "store", "sets", "spares"}));
+                           "replace_after_seconds", "store", "sets", "added_sets", "spares"}));
     RETURN_IF_ERROR(ParseClusterId(table));
     RETURN_IF_ERROR(ParsePath(table, "client_key_file", config_.client_key_file));
     RETURN_IF_ERROR(ParsePath(table, "admin_key_file", config_.admin_key_file));
@@ -94,13 +95,25 @@ class ConfigParser {
       return table.MakeErrorAt("sets",
                                fmt::format("found {} sets; expected 1 to {}", sets->size(), kSlotCount));
     }
-    has_spares_ = table.Find("spares") != nullptr;
+    if (table.Find("spares") != nullptr) {
+      ASSIGN_OR_RETURN(spares_, table.GetArray("spares"));
+    }
     for (const toml::node& set : *sets) RETURN_IF_ERROR(ParseSet(set));
-    if (!has_spares_) return {};
-    ASSIGN_OR_RETURN(const toml::array* spares, table.GetArray("spares"));
-    for (const toml::node& spare : *spares) {
-      RETURN_IF_ERROR(ParseServer(spare, config_.cluster_map.spare_addresses.emplace_back(),
-                                  config_.servers.emplace_back()));
+    if (table.Find("added_sets") != nullptr) {
+      ASSIGN_OR_RETURN(const toml::array* added_sets, table.GetArray("added_sets"));
+      for (const toml::node& set : *added_sets) RETURN_IF_ERROR(ParseAddedSet(set));
+    }
+    return ParseSparesBelow(SIZE_MAX);
+  }
+
+  // Spares take the indexes that no set has, in the order of the file.
+  Result<> ParseSparesBelow(size_t end_index) {
+    while (spares_ != nullptr && parsed_spare_count_ < spares_->size() &&
+           config_.servers.size() < end_index) {
+      ClusterMap& map = config_.cluster_map;
+      RETURN_IF_ERROR(ParseServer((*spares_)[parsed_spare_count_++],
+                                  map.added_addresses.empty() ? map.spare_addresses.emplace_back()
+                                                              : map.added_addresses.emplace_back()));
     }
     return {};
   }
@@ -147,32 +160,68 @@ class ConfigParser {
     return table.ReadInteger("scrub_bytes_per_second", 0, config_.store.scrub_bytes_per_second);
   }
 
-  Result<> ParseSet(const toml::node& node) {
-    ASSIGN_OR_RETURN(const auto table, TomlTable::Create(node, "a set", {"servers"}));
+  // Returns the servers of the next set.
+  Result<const toml::array*> ParseSetTable(const TomlTable& table) {
+    const size_t set_index = config_.cluster_map.GetSetCount();
     ASSIGN_OR_RETURN(const toml::array* servers, table.GetArray("servers"));
     if (servers->size() != kReplicaCount) {
-      return table.MakeErrorAt(
-          "servers", fmt::format("set {} has {} servers; expected {}",
-                                 config_.cluster_map.set_addresses.size(), servers->size(), kReplicaCount));
+      return table.MakeErrorAt("servers", fmt::format("set {} has {} servers; expected {}", set_index,
+                                                      servers->size(), kReplicaCount));
     }
+    bool is_removed = false;
+    RETURN_IF_ERROR(table.ReadBoolean("removed", is_removed));
+    if (is_removed) config_.cluster_map.removed_set_indexes.push_back(static_cast<uint32_t>(set_index));
+    return servers;
+  }
+
+  Result<> ParseSet(const toml::node& node) {
+    ASSIGN_OR_RETURN(const auto table, TomlTable::Create(node, "a set", {"servers", "removed"}));
+    ASSIGN_OR_RETURN(const toml::array* servers, ParseSetTable(table));
     auto& addresses = config_.cluster_map.set_addresses.emplace_back();
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      RETURN_IF_ERROR(ParseServer((*servers)[index], addresses[index], config_.servers.emplace_back()));
-    }
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      RETURN_IF_ERROR(ParseServer((*servers)[index], addresses[index]));
     return {};
   }
 
-  Result<> ParseServer(const toml::node& node, std::string& address, ServerConfig& server) {
+  Result<> ParseAddedSet(const toml::node& node) {
     ASSIGN_OR_RETURN(const auto table,
-                     TomlTable::Create(node, "a server", {"address", "failure_domain", "directory"}));
+                     TomlTable::Create(node, "an added set", {"first_server_index", "servers", "removed"}));
+    uint64_t first_index = 0;
+    RETURN_IF_ERROR(table.ReadInteger("first_server_index", 0, first_index));
+    RETURN_IF_ERROR(ParseSparesBelow(first_index));
+    ClusterMap& map = config_.cluster_map;
+    if (first_index != config_.servers.size()) {
+      return table.MakeErrorAt(
+          "first_server_index",
+          fmt::format("set {} needs first_server_index = {} after the sets and spares of this file; keep the "
+                      "entries that `mendfs set add` has written",
+                      map.GetSetCount(), config_.servers.size()));
+    }
+    ASSIGN_OR_RETURN(const toml::array* servers, ParseSetTable(table));
+    map.added_set_servers.push_back(static_cast<uint32_t>(first_index));
+    for (const toml::node& server : *servers)
+      RETURN_IF_ERROR(ParseServer(server, map.added_addresses.emplace_back()));
+    return {};
+  }
+
+  Result<> ParseServer(const toml::node& node, std::string& address) {
+    ServerConfig& server = config_.servers.emplace_back();
+    ASSIGN_OR_RETURN(
+        const auto table,
+        TomlTable::Create(node, "a server", {"address", "failure_domain", "directory", "removed"}));
     ASSIGN_OR_RETURN(address, table.GetString("address"));
     const Result<Address> parsed = ParseAddress(address);
     if (!parsed) return table.MakeErrorAt("address", parsed.error().message);
     if (parsed->port == 0) return table.MakeErrorAt("address", "the port of a server must not be 0");
     const size_t index = config_.servers.size() - 1;
-    const auto [first, is_new] =
-        server_indexes_.try_emplace({NormalizeHost(parsed->host), parsed->port}, index);
-    if (!is_new) {
+    bool is_removed = false;
+    RETURN_IF_ERROR(table.ReadBoolean("removed", is_removed));
+    if (is_removed) {
+      // Another server may have its address.
+      config_.cluster_map.removed_server_indexes.push_back(static_cast<uint32_t>(index));
+    } else if (const auto [first, is_new] =
+                   server_indexes_.try_emplace({NormalizeHost(parsed->host), parsed->port}, index);
+               !is_new) {
       return table.MakeErrorAt("address", fmt::format("two servers have address {:?}: servers {} and {}",
                                                       address, first->second, index));
     }
@@ -182,7 +231,7 @@ class ConfigParser {
                                                              server.failure_domain));
     }
     // With spares, an entry of `sets` lists only the initial members.
-    if (const Result<> result = CheckInitialDomain(config_, index); !result && !has_spares_)
+    if (const Result<> result = CheckInitialDomain(config_, index); !result && spares_ == nullptr)
       return table.MakeErrorAt("failure_domain", result.error().message);
     return ParsePath(table, "directory", server.directory);
   }
@@ -191,7 +240,8 @@ class ConfigParser {
   const fs::path base_directory_;
   Config config_;
   absl::flat_hash_map<std::pair<std::string, uint16_t>, size_t> server_indexes_;  // By host and port.
-  bool has_spares_ = false;
+  const toml::array* spares_ = nullptr;
+  size_t parsed_spare_count_ = 0;
 };
 
 std::string QuoteString(const std::string& text) {
@@ -215,14 +265,29 @@ std::string FormatServerFields(const Config& config, size_t index, const fs::pat
     text += separator + "failure_domain = " + QuoteString(server.failure_domain);
   if (!server.directory.empty())
     text += separator + "directory = " + QuotePath(config, server.directory, base_directory);
+  if (config.cluster_map.IsServerRemoved(index)) text += separator + "removed = true";
   return text;
+}
+
+std::string FormatSetTable(const Config& config, size_t set_index, const fs::path& base_directory) {
+  const ClusterMap& map = config.cluster_map;
+  const size_t first_index = map.GetInitialServerIndex(set_index * kReplicaCount);
+  std::string text =
+      set_index < map.GetInitialSetCount()
+          ? fmt::format("\n[[sets]]  # set {}\n", set_index)
+          : fmt::format("\n[[added_sets]]  # set {}\nfirst_server_index = {}\n", set_index, first_index);
+  text += map.IsSetRemoved(set_index) ? "removed = true\nservers = [\n" : "servers = [\n";
+  for (size_t index = first_index; index < first_index + kReplicaCount; ++index)
+    text += fmt::format("  {{ {} }},  # server {}\n", FormatServerFields(config, index, base_directory, ", "),
+                        index);
+  return text + "]\n";
 }
 
 // toml++ would sort the keys and cannot write the comments that number the servers.
 std::string FormatConfig(const Config& config, const fs::path& base_directory) {
   // Releases without spares refuse the key.
   const std::string replace_after =
-      config.cluster_map.spare_addresses.empty() && config.replace_after == Timing().replace_after
+      !config.cluster_map.HasSpares() && config.replace_after == Timing().replace_after
           ? ""
           : fmt::format("replace_after_seconds = {}\n", config.replace_after / 1s);
   const auto format_optional_path = [&](std::string_view key, const fs::path& path) {
@@ -239,16 +304,10 @@ std::string FormatConfig(const Config& config, const fs::path& base_directory) {
       config.mount_polling ? "" : "mount_polling = false\n", replace_after, config.store.memory_bytes,
       config.store.capacity_bytes, config.store.scrub_bytes_per_second);
   if (config.store.trusts_disk_flushes) text += "trust_disk_flushes = true\n";
-  for (size_t set_index = 0; set_index < config.cluster_map.set_addresses.size(); ++set_index) {
-    text += fmt::format("\n[[sets]]  # set {}\nservers = [\n", set_index);
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      const size_t server_index = set_index * kReplicaCount + index;
-      text += fmt::format("  {{ {} }},  # server {}\n",
-                          FormatServerFields(config, server_index, base_directory, ", "), server_index);
-    }
-    text += "]\n";
-  }
-  for (size_t index = config.cluster_map.GetMemberCount(); index < config.servers.size(); ++index) {
+  for (size_t set_index = 0; set_index < config.cluster_map.GetSetCount(); ++set_index)
+    text += FormatSetTable(config, set_index, base_directory);
+  for (size_t index = 0; index < config.servers.size(); ++index) {
+    if (config.cluster_map.FindInitialMemberIndex(index)) continue;
     text += fmt::format("\n[[spares]]  # server {}\n{}\n", index,
                         FormatServerFields(config, index, base_directory, "\n"));
   }
@@ -260,6 +319,15 @@ std::string FormatConfig(const Config& config, const fs::path& base_directory) {
 Result<Config> LoadConfig(const fs::path& path) {
   ASSIGN_OR_RETURN(const std::string text, ReadSmallFile(path, kMaxConfigBytes));
   return ConfigParser(path).Parse(text);
+}
+
+Result<> ApplyLayout(Config& config, std::string_view encoded_layout) {
+  ClusterMap& map = config.cluster_map;
+  RETURN_IF_ERROR(ApplyLayout(map, encoded_layout));
+  for (size_t index = config.servers.size(); index < map.GetServerCount(); ++index)
+    config.servers.push_back(
+        {map.GetLayout().added_servers[index - map.GetInitialMemberCount()].failure_domain});
+  return {};
 }
 
 Result<> SaveConfig(const Config& config, const fs::path& path, RenameMode mode) {

@@ -59,6 +59,9 @@ struct Config {
 // An error names the file, the line and the cause. Does not read the key files.
 Result<Config> LoadConfig(const std::filesystem::path& path);
 
+// Adds the sets, servers and removals of a layout that `config` lacks.
+Result<> ApplyLayout(Config& config, std::string_view encoded_layout);
+
 // Validates `config` as LoadConfig would, then replaces `path` atomically and durably. Every path but the
 // absolute_paths is written as a relative one, so that the directory can be moved.
 Result<> SaveConfig(const Config& config, const std::filesystem::path& path,

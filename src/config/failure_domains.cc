@@ -31,7 +31,9 @@ std::string FindDomainOfHost(const Config& config, size_t server_index) {
   std::string found;
   for (size_t index = 0; index < config.servers.size(); ++index) {
     const std::string& domain = config.servers[index].failure_domain;
-    if (index == server_index || domain.empty() || get_host(index) != host) continue;
+    if (index == server_index || domain.empty() || config.cluster_map.IsServerRemoved(index) ||
+        get_host(index) != host)
+      continue;
     if (!found.empty() && NormalizeFailureDomain(found) != NormalizeFailureDomain(domain)) return {};
     found = domain;
   }
@@ -52,8 +54,10 @@ Result<> CheckInitialDomain(const Config& config, size_t server_index, bool appl
     return applies_defaults ? GetFailureDomain(config, index) : config.servers[index].failure_domain;
   };
   const std::string domain = get_domain(server_index);
-  if (domain.empty() || server_index >= config.cluster_map.GetMemberCount()) return {};
-  for (const size_t index : GetPeerServerIndexes(server_index)) {
+  const std::optional<size_t> member_index = config.cluster_map.FindInitialMemberIndex(server_index);
+  if (domain.empty() || !member_index) return {};
+  for (const size_t peer_index : GetPeerServerIndexes(*member_index)) {
+    const size_t index = config.cluster_map.GetInitialServerIndex(peer_index);
     if (index < config.servers.size() &&
         NormalizeFailureDomain(get_domain(index)) == NormalizeFailureDomain(domain))
       return MakeError(EINVAL, "two servers of one set are in failure_domain {:?}", domain);

@@ -1,4 +1,5 @@
-// Formats one replica of a new cluster, with its share of the root directory.
+// Formats one replica of a new cluster, with its share of the root directory, or of an added set, which has
+// no slots.
 #include "base/codec.h"
 #include "server/node/abandoned_addresses.h"
 #include "server/node/node.h"
@@ -23,18 +24,23 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options,
   if (metadata.member_id || metadata.claim)
     co_return MakeError(EEXIST, "the directory already holds server {}", options.server_index);
   co_await SaveOwnerLabel(disk, options);
-  if (options.server_index >= options.cluster_map.GetMemberCount()) co_return result;
+  const ClusterMap& map = options.cluster_map;
+  const std::optional<size_t> member_index = map.FindInitialMemberIndex(options.server_index);
+  if (!member_index) co_return result;
+  const size_t set_index = *member_index / kReplicaCount;
   metadata.is_learner = false;
   metadata.member_id = 0;
-  metadata.member_index = metadata.server_index;
-  metadata.membership = MakeInitialMembership(options.server_index / kReplicaCount);
+  metadata.member_index = static_cast<uint32_t>(*member_index);
+  metadata.membership = MakeInitialMembership(map, set_index);
   SaveMetadata(*store, metadata);
-  SaveFeatureLevels(*store, {level, level});
-  AbandonedAddresses(*store).RecordInitialPeers(metadata, options.cluster_map);
+  // An added set learns the levels of its cluster from the first message. A higher level would spread, and
+  // finalize an upgrade.
+  if (set_index < map.GetInitialSetCount()) SaveFeatureLevels(*store, {level, level});
+  AbandonedAddresses(*store).RecordInitialPeers(metadata, map);
 
   // All replicas write the same records, so those are chosen from the start.
   const auto add_record = [&](const Key& key, const Value& value) {
-    if (options.cluster_map.GetSetIndex(GetSlot(key)) != options.server_index / kReplicaCount) return;
+    if (map.GetInitialSetIndex(GetSlot(key)) != set_index) return;
     store->Insert(Table::kRecords, key, Encode(Record{{.sequence = 1}, Encode(value)}));
   };
   add_record(MakeInodeKey(kRootId), {Inode{.mode = S_IFDIR | S_ISVTX | ACCESSPERMS,

@@ -34,7 +34,7 @@ struct NodeOptions {
   }
 };
 
-// Makes `disk` a voting member or a spare of a new cluster. Fails with EEXIST if it already holds a replica.
+// Makes `disk` a voting member of a new set, or a spare. Fails with EEXIST if it already holds a replica.
 Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options,
                           FeatureLevel level = GetBuildInfo().max_feature_level);
 
