@@ -49,6 +49,8 @@ inline constexpr int kNeedsQueueLock = MakeInternalCode(12);
 inline constexpr int kNeedsSummary = MakeInternalCode(13);
 // The file that an open with O_CREAT has found no longer exists.
 inline constexpr int kIsExistingFileDeleted = MakeInternalCode(14);
+// Nothing was applied, because the session must first learn how much of a project's quota is left.
+inline constexpr int kNeedsQuotaCheck = MakeInternalCode(170);
 
 // ---- Servers ----
 

@@ -155,7 +155,19 @@ enum class SafetyRule : uint8_t {
   kFailureClosesBlob,
   kAuditComparesSizes,
   kMergeKeepsGrowingEdit,
-  kComparisonSeesAppends,  // A compare-and-write undoes an append.
+  kComparisonSeesAppends,          // A compare-and-write undoes an append.
+  kTrashChecksLink,                // A removal is final for a file that has just taken the name.
+  kTrashHidesFailedRemovals,       // A restore gives a second name to a file that was never removed.
+  kTrashExpiryNeedsBothClocks,     // The removals of a client whose wall clock is behind expire early.
+  kRestoreChecksDirectory,         // A file returns into a directory that more users can read.
+  kRenameLabelsFile,               // A new project misses a file that is renamed during its walk.
+  kLabelingWaitsForCalls,          // It misses a file whose create has read the directory before the walk.
+  kSlowCallChecksProject,          // The same for a create that outlasts that wait.
+  kLabelingRepeatsAfterMove,       // It misses a directory that is renamed during its walk.
+  kLabelingFollowsMovedDirectory,  // It includes a directory that has left its tree.
+  kUsageScanSeesChanges,           // A replica miscounts an inode that changes during its scan.
+  kUsageNeedsCurrentReplica,       // The usage of a project omits the changes that a replica has missed.
+  kUsageCoversAllSlots,            // It omits a slot that is moving.
 };
 
 // A fault of the simulator waits for this branch.

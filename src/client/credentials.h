@@ -66,10 +66,11 @@ struct Credentials {
   KernelCaller* caller = nullptr;
   bool accepts_kernel_check = true;
   std::optional<uint64_t> lock_intent_clock;  // Set during ApplyGuardedChange.
+  bool may_use_registry = false;              // See kRegistryName in protocol/projects.h.
 
   // For a file other than the one that the kernel has checked.
   Credentials IgnoreKernelCheck() const {
-    return {user_id, group_id, has_supplementary_group, caller, false, lock_intent_clock};
+    return {user_id, group_id, has_supplementary_group, caller, false, lock_intent_clock, may_use_registry};
   }
 };
 

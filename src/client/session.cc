@@ -1,5 +1,6 @@
 #include "client/session.h"
 
+#include "client/projects/project_cache.h"
 #include "client/transaction/settle.h"
 
 namespace mendfs {
@@ -13,7 +14,8 @@ Session::Session(Scheduler& scheduler, Network& network, ClusterMap cluster_map,
       recent_names(cluster),
       open_files(*this),
       file_locks(*this),
-      settle_queue(*this) {
+      settle_queue(*this),
+      projects(std::make_unique<ProjectCache>()) {
   proposer.resolve_guard = [this](Key guard_key) { return ResolveGuard(*this, std::move(guard_key)); };
   proposer.handle_entry_accept = std::bind_front(&ShardCache::RecordAccept, &shard_cache);
   background_tasks.Spawn(open_files.ReportDeferredChanges());

@@ -17,8 +17,6 @@ inline constexpr FeatureLevel kCreatorLeasesLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kNarrowDirectoriesLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kSharedNameRegistersLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kSlotMovesLevel = kNextFeatureLevel;
-inline constexpr FeatureLevel kProjectsLevel = kNextFeatureLevel;  // With usage and quotas.
-inline constexpr FeatureLevel kTrashLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kAccessControlListsLevel = kNextFeatureLevel;
 
 // Each feature owns a block of numbers, which it takes in rising order as request codes, as status codes, and

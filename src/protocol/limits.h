@@ -82,6 +82,7 @@ inline constexpr size_t kMaxNewBlobBytes = size_t{12} << 20U;
 inline constexpr uint64_t kMaxFileBytes = INT64_MAX;
 inline constexpr size_t kMaxLinkCount = 8192;
 inline constexpr size_t kMaxExtendedAttributeBytes = 4096;  // Names included.
+inline constexpr size_t kMaxProjectSettingsBytes = 512;
 inline constexpr size_t kMaxLockHolderCount = 256;
 // Of the holders that have the same single shared lock. Further owners join the last of them, up to 2^32, and
 // count towards neither of the neighbouring limits.
@@ -103,6 +104,8 @@ inline constexpr size_t kMaxMergedPageBytes = size_t{4} << 20U;
 
 // An update waits until receipts are settled.
 inline constexpr size_t kMaxReceiptCount = 1024;
+// Of a link in the trash. That of a directory includes its extended attributes.
+inline constexpr size_t kMaxRemovalBytes = 32768;
 // The source or the inode, and the move lock.
 inline constexpr size_t kMaxIntentKeyCount = 2;
 // The blocks of file ids of one allocator.

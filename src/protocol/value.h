@@ -5,6 +5,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -84,8 +85,20 @@ struct Inode {
   std::optional<uint32_t> recovered_name_slot;
   std::vector<uint32_t> further_recovered_name_slots;
 
+  // The root directory of the file's project, or 0. A new file inherits it from its directory.
+  FileId project_id = 0;
+  Clock project_clock = 0;       // Of the change that set project_id. 0 for the creation.
+  std::string project_settings;  // Of a project's root: encoded ProjectSettings. See protocol/projects.h.
+  std::vector<OperationId> trash_link_ids;  // Those of link_ids whose entries are in a trash directory.
+
   UnknownFields unknown_fields;
 
+  // The links that programs can see.
+  size_t CountNames() const { return link_ids.size() - std::min(link_ids.size(), trash_link_ids.size()); }
+  void EraseLinkId(OperationId link_id) {
+    std::erase(link_ids, link_id);
+    std::erase(trash_link_ids, link_id);
+  }
   uint64_t GetAllocatedBytes() const { return std::min(size, extent_map.CountDataBytes()); }
 };
 
@@ -93,7 +106,8 @@ struct Link {
   FileId file_id = 0;
   // Stays with a file's link through renames. A directory's link gets a new id at each rename.
   OperationId id;
-  uint32_t type = 0;  // The S_IFMT bits of the mode.
+  uint32_t type = 0;    // The S_IFMT bits of the mode.
+  std::string removal;  // In a trash directory: an encoded Removal. See protocol/projects.h.
   UnknownFields unknown_fields;
 
   bool IsDirectory() const { return S_ISDIR(type); }
@@ -127,6 +141,7 @@ struct Receipt {
   std::optional<Link> displaced_link;
   FileId renamed_file_id = 0;  // If not 0, its change time follows, and its parent if move_sequence is not 0.
   uint64_t move_sequence = 0;
+  FileId project_id = 0;  // If not 0, a renamed file that is not a directory joins this project.
   UnknownFields unknown_fields;
 };
 

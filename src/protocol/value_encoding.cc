@@ -53,6 +53,10 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{20, &Inode::overridden_shards},
     Field{21, &Inode::recovered_name_slot},
     Field{22, &Inode::further_recovered_name_slots},
+    Field{170, &Inode::project_id},
+    Field{171, &Inode::project_clock},
+    Field{172, &Inode::project_settings},
+    Field{180, &Inode::trash_link_ids},
 };
 
 template <>
@@ -60,6 +64,7 @@ inline constexpr auto kFields<Link> = std::tuple{
     Field{1, &Link::file_id},
     Field{2, &Link::id},
     Field{3, &Link::type},
+    Field{180, &Link::removal},
 };
 
 template <>
@@ -84,6 +89,7 @@ inline constexpr auto kFields<Receipt> = std::tuple{
     Field{4, &Receipt::displaced_link},
     Field{5, &Receipt::renamed_file_id},
     Field{6, &Receipt::move_sequence},
+    Field{170, &Receipt::project_id},
 };
 
 template <>

@@ -61,6 +61,9 @@ Result<> CheckInode(const Inode& inode) {
   const uint64_t max_size = S_ISREG(inode.mode) ? kMaxFileBytes : inode.symlink_target.size();
   RETURN_IF_ERROR(CheckLimit(inode.size, max_size, "bytes as its size"));
   RETURN_IF_ERROR(CheckLimit(inode.link_ids.size(), kMaxLinkCount, "links"));
+  RETURN_IF_ERROR(CheckLimit(inode.trash_link_ids.size(), kMaxLinkCount, "links in the trash"));
+  RETURN_IF_ERROR(
+      CheckLimit(inode.project_settings.size(), kMaxProjectSettingsBytes, "bytes of project settings"));
   RETURN_IF_ERROR(Require(S_ISREG(inode.mode) || !HasBlobs(inode.extent_map),
                           "it has extents and is not a regular file"));
   RETURN_IF_ERROR(CheckExtentMap(inode.extent_map));
@@ -77,8 +80,9 @@ Result<> CheckInode(const Inode& inode) {
   return CheckLockHolders(inode.lock_holders);
 }
 
-Result<> CheckLink(const std::optional<Link>& link) {
+Result<> CheckLink(const std::optional<Link>& link, size_t max_removal_bytes) {
   if (!link) return {};
+  RETURN_IF_ERROR(CheckLimit(link->removal.size(), max_removal_bytes, "bytes in the removal of a link"));
   RETURN_IF_ERROR(CheckUnknownFields(*link, kMaxUnknownElementFieldBytes));
   RETURN_IF_ERROR(Require((link->type & ALLPERMS) == 0, "the type of a link has permission bits"));
   return CheckFileMode(link->type);
@@ -86,7 +90,7 @@ Result<> CheckLink(const std::optional<Link>& link) {
 
 Result<> CheckEntry(const Entry& entry) {
   RETURN_IF_ERROR(CheckUnknownFields(entry));
-  RETURN_IF_ERROR(CheckLink(entry.link));
+  RETURN_IF_ERROR(CheckLink(entry.link, kMaxRemovalBytes));
   if (entry.creation && entry.link) {
     RETURN_IF_ERROR(CheckUnknownFields(*entry.creation));
     RETURN_IF_ERROR(CheckInitialInode(entry.creation->inode));
@@ -98,7 +102,7 @@ Result<> CheckEntry(const Entry& entry) {
     RETURN_IF_ERROR(CheckLimit(receipt.intent_keys.size(), kMaxIntentKeyCount, "intent keys in a receipt"));
     RETURN_IF_ERROR(Require(std::ranges::all_of(receipt.intent_keys, IsCanonicalKey),
                             "a receipt has an invalid intent key"));
-    RETURN_IF_ERROR(CheckLink(receipt.displaced_link));
+    RETURN_IF_ERROR(CheckLink(receipt.displaced_link, /*max_removal_bytes=*/0));
     RETURN_IF_ERROR(CheckUnknownFields(receipt, kMaxUnknownElementFieldBytes));
   }
   return {};

@@ -374,6 +374,10 @@ Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const SkipPeerReque
   co_return log_verifier_.HandleSkipPeer(request);
 }
 
+Task<Outcome<UsageReply>> Server::Handle(const Caller& /*caller*/, const ReadUsageRequest& request) {
+  return usage_counter_.ReadUsage(request);
+}
+
 void Server::MarkDamagedFile(const Key& key, uint64_t blob_bytes) {
   const uint64_t file_bytes = std::max(replica_.records.LoadState(key).traits.file_bytes, blob_bytes);
   replica_.records.GetAudits().Mark(key, file_bytes, /*may_have_garbage=*/false);

@@ -13,6 +13,7 @@
 #include "server/heal/maintenance/summary_monitor.h"
 #include "server/heal/maintenance/summary_publisher.h"
 #include "server/heal/maintenance/summary_writer.h"
+#include "server/heal/maintenance/usage_counter.h"
 #include "server/heal/membership/incomplete_log.h"
 #include "server/heal/peer_monitor.h"
 #include "server/heal/records/catch_up_receiver.h"
@@ -116,6 +117,7 @@ class Server {
   Task<Outcome<ReadVersionsRequest::Reply>> Handle(const Caller& caller, const ReadVersionsRequest& request);
   Task<Outcome<ReadReply>> Handle(const Caller& caller, const PrepareRewriteRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const SkipPeerRequest& request);
+  Task<Outcome<UsageReply>> Handle(const Caller& caller, const ReadUsageRequest& request);
   template <typename RequestType>
     requires kIsAnyOf<RequestType, StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest,
                       ImportSlotStateRequest>
@@ -157,6 +159,7 @@ class Server {
   SummaryPublisher summary_publisher_{heal_context_, peer_monitor_};
   SummaryWriter summary_writer_{heal_context_};
   SummaryMonitor summary_monitor_{heal_context_};
+  UsageCounter usage_counter_{heal_context_, digests_};
   ReachabilityTable reachability_{replica_.scheduler, replica_.timing, rpc_server_, channels_};
   AbandonedAddresses abandoned_addresses_{replica_.store};
   RequestQueue request_queue_;

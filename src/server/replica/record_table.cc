@@ -223,6 +223,8 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, const EncodedReco
   state.position = store_.GetPosition();
   if (!state.is_mapped) unmapped_position_ = state.position;
   const ValueTraits previous = work_tables_.ApplyChange(key, state, record.traits, pending_peers);
+  if ((previous.project_id != 0 || record.traits.project_id != 0) && handle_project_inode)
+    handle_project_inode(key, previous, record.traits);
   if (GetKind(key) == KeyKind::kEntry) {
     UpdateShardForEntry(key, previous, record.traits);
   } else if (GetKind(key) == KeyKind::kGuard) {

@@ -90,6 +90,9 @@ class RecordTable {
 
   // Optional. Is called when a stored record makes a file an orphan. Its writes share the record's batch.
   std::function<void(FileId)> handle_new_orphan;
+  // Optional. Is called for each stored version of an inode that is, or has just been, in a project.
+  std::function<void(const Key&, const ValueTraits& previous, const ValueTraits& current)>
+      handle_project_inode;
 
  private:
   friend class StateBatch;
