@@ -51,6 +51,8 @@ inline constexpr int kNeedsSummary = MakeInternalCode(13);
 inline constexpr int kIsExistingFileDeleted = MakeInternalCode(14);
 // Nothing was applied, because the session must first learn how much of a project's quota is left.
 inline constexpr int kNeedsQuotaCheck = MakeInternalCode(170);
+// The replica set that was asked does not serve the slot of the key.
+inline constexpr int kIsRedirected = MakeInternalCode(40, EAGAIN);
 
 // ---- Servers ----
 

@@ -91,6 +91,9 @@ enum class SafetyRule : uint8_t {
   kGateIsCheckedAfterWait,          // A request that has waited passes a gate that was sealed meanwhile.
   kUnlinksFollowSlot,               // A replaced file shows its old link count after a move.
   kShardChangesFollowSlot,          // A directory's times go back after a move.
+  kRedirectKeepsAttempt,            // A change that the move has copied is applied again.
+  kOwnershipEndsWithMove,           // A ballot that the source has promised overwrites a value elsewhere.
+  kReportFollowsSlot,               // The new set of a slot deletes an open file.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

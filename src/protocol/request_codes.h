@@ -78,6 +78,8 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<PollTrackerRequest>{151},
     CodeOf<SetLeaseDeadlineRequest>{152},
     CodeOf<ImportSlotStateRequest>{153},
+    CodeOf<GetSlotMapRequest>{168},
+    CodeOf<MergeSlotMapRequest>{169},
     CodeOf<ReadUsageRequest>{170},
     CodeOf<GetHostTrafficRequest>{190},
     CodeOf<DescribeHostsRequest>{191},

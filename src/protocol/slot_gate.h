@@ -6,11 +6,9 @@
 #include "base/unknown_fields.h"
 #include "cluster/cluster_map.h"
 #include "cluster/logical_clock.h"
+#include "cluster/slot_map.h"
 
 namespace mendfs {
-
-// Rises with each attempt to move a slot. 0 precedes the first one.
-using MoveId = uint32_t;
 
 // The values are stored.
 enum class GateState : uint8_t {

@@ -118,6 +118,8 @@ struct Creation {
   Inode inode;
   // The creator writes the new registers without a prepare, at this clock. All other ballots are above it.
   Ballot ballot;
+  // The set whose epoch the ballot has, unless that is the initial set of the inode's slot.
+  std::optional<uint32_t> ballot_set_index;
   UnknownFields unknown_fields;
 };
 

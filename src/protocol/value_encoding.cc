@@ -71,6 +71,7 @@ template <>
 inline constexpr auto kFields<Creation> = std::tuple{
     Field{1, &Creation::inode},
     Field{2, &Creation::ballot},
+    Field{150, &Creation::ballot_set_index},
 };
 
 template <>

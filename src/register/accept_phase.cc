@@ -37,6 +37,7 @@ void ClassifyFailure(const CallBase& call, AcceptOutcome& outcome) {
   outcome.is_guard_closed = call.CountStatus(Status::kGuardClosed) > 0;
   outcome.lacks_space = full_count > 0 && conflict_count + call.CountStatus(Status::kWrongEpoch) == 0;
   outcome.has_stalled = call.HasStalled() && !outcome.is_preempted;
+  outcome.is_wrong_set = call.IsWrongSet();
   if (conflict_count + absent_count == kReplicaCount) {
     outcome.result = AcceptResult::kRefused;
   } else if ((full_count > 0 && absent_count >= kQuorumSize) ||
@@ -47,11 +48,12 @@ void ClassifyFailure(const CallBase& call, AcceptOutcome& outcome) {
 
 }  // namespace
 
-Task<AcceptOutcome> RunAcceptPhase(ReplicaSet& set, const Key& key, AcceptRequest request) {
+Task<AcceptOutcome> RunAcceptPhase(ReplicaSet& set, const Key& key, AcceptRequest request,
+                                   RequestFlags flags) {
   MENDFS_CHECK(!request.predecessor || *request.predecessor < request.record.version);
   const GatherPlan plan = MakeAcceptPlan(set, request);
   const Ballot ballot = request.record.version.ballot;
-  Call call(set, std::move(request));
+  Call call(set, std::move(request), flags);
   const bool is_chosen = co_await GatherAcceptances(call, plan, set.GetCluster(), key, ballot);
   AcceptOutcome outcome{.replies = call.replies,
                         .is_preempted = call.CountStatus(Status::kPreempted) > 0,

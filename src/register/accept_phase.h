@@ -28,10 +28,12 @@ struct AcceptOutcome {
   // The rest is false if the accept is chosen.
   bool is_malformed = false;  // For a quorum.
   bool is_guard_closed = false;
-  bool lacks_space = false;  // A replica is full, and no other refusal would end with a new attempt.
-  bool has_stalled = false;  // See CallBase::HasStalled.
+  bool lacks_space = false;   // A replica is full, and no other refusal would end with a new attempt.
+  bool has_stalled = false;   // See CallBase::HasStalled.
+  bool is_wrong_set = false;  // See CallBase::IsWrongSet.
 };
 
-Task<AcceptOutcome> RunAcceptPhase(ReplicaSet& set, const Key& key, AcceptRequest request);
+Task<AcceptOutcome> RunAcceptPhase(ReplicaSet& set, const Key& key, AcceptRequest request,
+                                   RequestFlags flags = {});
 
 }  // namespace mendfs

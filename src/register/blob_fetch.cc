@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "rpc/call.h"
+#include "rpc/redirects.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -81,7 +82,7 @@ Task<Result<>> FetchBatch(ReplicaSet& set, const Key& key, std::span<const BlobR
   const auto make_request = [&] {
     return ReadBlobsRequest{key, {ranges.begin(), ranges.end()}, options.is_repair};
   };
-  Call call(set, make_request());
+  Call call(set, make_request(), options.flags);
   std::vector<std::optional<ReadBlobsRequest::Reply>> retired_replies;
   size_t found_count = 0;
   const auto take_next_blob = [&](const std::optional<ReadBlobsRequest::Reply>& reply) {
@@ -98,6 +99,7 @@ Task<Result<>> FetchBatch(ReplicaSet& set, const Key& key, std::span<const BlobR
   };
   const GatherPlan plan = MakePlan(set, options);
   if (co_await call.Gather(plan, take_blobs)) co_return {};
+  if (call.CountStatus(Status::kWrongSet) > 0) co_return MakeRedirectError(set, key);
   // A healer has the offers itself. Only a set whose members have changed has retired servers.
   if (!options.is_repair && set.GetEpoch() > 0 && call.CountStatus(Status::kOk) > 0) {
     for (const OfferBlobsRequest& offer : co_await ListBlobOffers(set)) {

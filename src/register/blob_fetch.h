@@ -15,11 +15,12 @@ namespace mendfs {
 struct BlobFetchOptions {
   bool is_repair = false;
   std::optional<size_t> excluded_replica;
+  RequestFlags flags;
 };
 
 // Fails with ENOENT if every replica lacks some blob, and with EAGAIN if those that answered do. If a
 // quorum lacks the blob, the message identifies it. Fails with ETIMEDOUT if large transfers have stalled
-// for Timing::quorum_timeout.
+// for Timing::quorum_timeout, and with kIsRedirected if a replica does not serve the slot.
 Task<Result<std::vector<BlobBytes>>> FetchBlobs(ReplicaSet& set, const Key& key,
                                                 std::span<const BlobRange> ranges,
                                                 BlobFetchOptions options = {});

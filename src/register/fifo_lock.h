@@ -15,8 +15,12 @@ namespace mendfs {
 // Timing::lock_duration.
 class FifoLock {
  public:
-  FifoLock(ClusterClient& cluster, LockRequest request)
-      : cluster_(cluster), set_(cluster.GetSetOfKey(request.key)), request_(std::move(request)) {}
+  // A lock with a `bound_set` stays there, and any other one follows the slot map with each request.
+  FifoLock(ClusterClient& cluster, LockRequest request, ReplicaSet* bound_set = nullptr)
+      : cluster_(cluster),
+        is_bound_(bound_set != nullptr),
+        set_(is_bound_ ? bound_set : &cluster.GetSetOfKey(request.key)),
+        request_(std::move(request)) {}
   FifoLock(const FifoLock&) = delete;
   FifoLock& operator=(const FifoLock&) = delete;
   ~FifoLock() { Release(); }
@@ -38,13 +42,17 @@ class FifoLock {
   void FinishBatch(std::string result = {});
 
  private:
+  // Releases the lock, and returns the index of the replica for the next request.
+  size_t ChooseReplica();
+  bool HasSlotMoved() const { return cluster_.GetSetIndexOfKey(request_.key) != set_->GetIndex(); }
   Task<Outcome<LockReply>> SendRequest(size_t replica_index, bool needs_responsive);
   void AdoptReply(size_t replica_index, const LockReply& reply);
   void SendUnlock(std::optional<BallotTransfer> transfer, std::optional<std::string> batch_result);
   Task<> RenewPeriodically(size_t replica_index);
 
   ClusterClient& cluster_;
-  ReplicaSet& set_;
+  bool is_bound_;
+  ReplicaSet* set_;
   LockRequest request_;
   const Duration min_extra_duration_{request_.extra_duration_nanoseconds};
   bool is_queue_long_ = false;

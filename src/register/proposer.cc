@@ -11,16 +11,17 @@ Result<> KeepValue(Proposal& /*proposal*/) { return {}; }
 
 }  // namespace
 
-Proposer::Proposer(ClusterClient& cluster)
-    : write_leases(cluster), cluster_(cluster), id_(cluster.scheduler.DrawRandom()) {}
+Proposer::Proposer(ClusterClient& cluster, SetBinding binding)
+    : write_leases(cluster), cluster_(cluster), binding_(binding), id_(cluster.scheduler.DrawRandom()) {}
 
 ProposerKeyState& Proposer::TouchKey(const Key& key) {
   const TimePoint now = cluster_.scheduler.GetTime();
   keys_.Evict(now, GetOwnershipLifetime(), kMaxKeyCount, kEvictionsPerUse,
               [](std::string_view, const ProposerKeyState& state) { return !state.is_busy; });
   ProposerKeyState& state = keys_.Touch(key, now);
-  if (!state.is_busy && (now >= state.ownership_expiry || now < state.contention_expiry))
-    state.ownership.reset();
+  if (state.is_busy) return state;
+  state.SelectSet(GetSet(key));
+  if (now >= state.ownership_expiry || now < state.contention_expiry) state.ownership.reset();
   return state;
 }
 
@@ -76,7 +77,7 @@ Task<Result<>> Proposer::Submit(const Key& key, Submission& submission) {
   if (state.is_busy) span.emplace(cluster_.tracer, "queued update");
   if (!state.is_busy) rounds_.Spawn(RunRounds(key, state, false));
   // The round may serve other calls too, so each call leaves it at its own timeout.
-  OutageWait outage(cluster_.GetSetOfKey(key), submission.finished);
+  OutageWait outage(cluster_, key, submission.finished, binding_);
   while (submission.is_linked()) {
     co_await submission.finished.Wait();
     if (!submission.is_linked()) break;
@@ -88,8 +89,7 @@ Task<Result<>> Proposer::Submit(const Key& key, Submission& submission) {
 
 Task<> Proposer::RunRounds(Key key, ProposerKeyState& state, bool prepares_first) {
   state.is_busy = true;
-  if (prepares_first && cluster_.GetSetOfKey(key).HasQuorum())
-    co_await Round(*this, cluster_, key, state).AcquireKey();
+  if (prepares_first && GetSet(key).HasQuorum()) co_await Round(*this, cluster_, key, state).AcquireKey();
   while (!state.queue.empty()) {
     cluster_.scheduler.SetTraceId(state.queue.front().trace_id);
     co_await Round(*this, cluster_, key, state).Run();

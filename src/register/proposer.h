@@ -16,16 +16,17 @@ namespace mendfs {
 
 class Proposer {
  public:
-  explicit Proposer(ClusterClient& cluster);
+  explicit Proposer(ClusterClient& cluster, SetBinding binding = {});
 
+  const SetBinding& GetBinding() const { return binding_; }
+  ReplicaSet& GetSet(const Key& key) { return cluster_.GetSetOfKey(key, binding_); }
   ProposerId GetId() const { return id_; }
   OperationId MakeOperationId() { return {cluster_.clock.Tick(), id_}; }
-  Ballot MakeBallot(const Key& key) {
-    return {cluster_.GetSetOfKey(key).GetEpoch(), cluster_.clock.Tick(), id_};
-  }
+  Ballot MakeBallot(const Key& key) { return {GetSet(key).GetEpoch(), cluster_.clock.Tick(), id_}; }
 
   // Applies `mutator` exactly once and returns its result. Otherwise fails with EROFS (not applied)
-  // or EIO (may be applied, now or later).
+  // or EIO (may be applied, now or later). A proposer that is bound to a set may also fail with kIsRedirected
+  // (not applied).
   Task<Result<>> Update(Key key, Mutator mutator, UpdateMode mode = UpdateMode::kCombined);
   // Writes the current value again, to all replicas. It continues from the version of the replica
   // `holder_index`, if that is the highest, also if the two others agree: one of them may have lost it.
@@ -40,7 +41,8 @@ class Proposer {
   void MarkContended(const Key& key);
 
   // Owns a new key without a prepare. Safe because `ballot` is this proposer's, and either two replicas have
-  // promised it, or it predates every other client's knowledge of `key`.
+  // promised it, or it predates every other client's knowledge of `key`. The ownership ends if the slot
+  // moves. REQUIRES: the slot map has assigned the key to the same set since MakeBallot.
   void AssumeOwnership(const Key& key, Ballot ballot, Clock horizon = 0);
   // Takes ownership if two of the replies to a read promised `ballot` on a key without a record.
   void AdoptPromises(const Key& key, Ballot ballot, const ReadReplies& replies);
@@ -68,6 +70,7 @@ class Proposer {
   Task<> RunRounds(Key key, ProposerKeyState& state, bool prepares_first);
 
   ClusterClient& cluster_;
+  SetBinding binding_;
   ProposerId id_;
   ExpiringMap<ProposerKeyState> keys_;
   OpenBlobs open_blobs_{cluster_.scheduler};

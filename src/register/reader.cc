@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "register/read_rule.h"
 #include "rpc/call.h"
+#include "rpc/redirects.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -41,6 +42,11 @@ void CollectUnlinkCommitKeys(const ReadReplies& replies, std::vector<Key>& keys)
 
 Reader::Reader(ClusterClient& cluster, Proposer& proposer)
     : cluster_(cluster), proposer_(proposer), leases_(cluster) {
+  // The recalls of `cluster` belong to the reader that follows the slot map.
+  if (proposer.GetBinding().set_index) {
+    DisableLeases();
+    return;
+  }
   cluster_.handle_recall = [this](const Key& key) { return HandleRecall(key); };
   proposer_.prepare_accept = [this](const Key& key) { ReleaseLease(key); };
 }
@@ -146,22 +152,38 @@ Task<Result<SnapshotPointer>> Reader::RenewLease(const Key& key, ReadOptions opt
 
 Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions options,
                                                    std::span<const LeaseCache::Lease> other_leases) {
-  ReplicaSet& set = cluster_.GetSetOfKey(key);
+  const SetBinding& binding = proposer_.GetBinding();
   const uint64_t key_hash = HashBytes(key);
   ReadRule rule;
-  Epoch rule_epoch = set.GetEpoch();
+  // The versions of different sets are not comparable, nor those of one set from before and after a move.
+  const auto get_rule_scope = [&] {
+    return std::pair(proposer_.GetSet(key).GetEpoch(),
+                     cluster_.GetSlotMap().GetLocation(GetSlot(key)).move_id);
+  };
+  std::pair<Epoch, MoveId> rule_scope = get_rule_scope();
+  const auto has_slot_moved = [&] {
+    return !binding.set_index && get_rule_scope().second != rule_scope.second;
+  };
   std::vector<Key> unlink_commit_keys;
   std::vector<uint32_t> unpublished_set_indexes;
   Retry retry(cluster_);
   do {
-    if (options.is_optional && !set.HasQuorum()) break;
-    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
-    if (std::exchange(rule_epoch, set.GetEpoch()) != set.GetEpoch()) rule = {};
+    if (!proposer_.GetSet(key).HasQuorum()) {
+      if (options.is_optional) break;
+      CO_RETURN_IF_ERROR(co_await cluster_.WaitForQuorum(key, binding));
+    }
+    if (has_slot_moved()) {
+      CountBranch("read redirected");
+      other_leases = {};
+    }
+    if (rule_scope != get_rule_scope()) rule = {};
+    rule_scope = get_rule_scope();
+    ReplicaSet& set = proposer_.GetSet(key);
     const TimePoint start_time = cluster_.scheduler.GetTime();
     const uint64_t recall_count = recall_count_;
     ReadRequest request = MakeRequest(key, key_hash, options);
     for (const auto& lease : other_leases) request.renewals.push_back({lease.key, lease.snapshot->version});
-    Call call(set, request);
+    Call call(set, request, binding.flags);
     const ReadReply* result = nullptr;
     // The third voter lags on keys that are being written. Other reads spread over all three replicas.
     const bool is_being_written = request.ballot || proposer_.HasRecentlyUsed(key);
@@ -180,6 +202,11 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
            return result != nullptr && reply.record.version == result->record.version;
          }))
       unpublished_set_indexes.push_back(index);
+    if (result == nullptr && call.IsWrongSet()) {
+      if (binding.set_index) co_return MakeRedirectError(set, key);
+      other_leases = {};  // The refused slot may be one of theirs.
+      continue;
+    }
     if (result == nullptr) {
       if (call.CountStatus(Status::kOk) >= kQuorumSize)
         rule.FinishPoll(std::move(call.replies), call.GetRecoveryCounts());
@@ -200,10 +227,10 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
       leases_.Add(key, snapshot, call.replies, start_time);
     if (options.linked_inode != nullptr)
       *options.linked_inode = FindLinkedInode(*snapshot, call.replies, start_time, recall_count);
-    if (request.ballot) proposer_.AdoptPromises(key, *request.ballot, call.replies);
+    if (request.ballot && !has_slot_moved()) proposer_.AdoptPromises(key, *request.ballot, call.replies);
     co_return snapshot;
-  } while (co_await retry.BackOff());
-  co_return set.MakeNoQuorumError();
+  } while (has_slot_moved() || co_await retry.BackOff());
+  co_return proposer_.GetSet(key).MakeNoQuorumError();
 }
 
 // Each replica has read both keys at one instant. A change of either key that has completed before the other
@@ -284,8 +311,7 @@ Task<Result<SnapshotPointer>> Reader::ReadByRepair(const Key& key) {
 Task<> Reader::ReleaseLeases() {
   std::map<size_t, std::vector<Key>> keys_by_set;
   background_renewals_.CancelAll();
-  for (Key& key : leases_.TakeKeys())
-    keys_by_set[cluster_.map.GetSetIndex(GetSlot(key))].push_back(std::move(key));
+  for (Key& key : leases_.TakeKeys()) keys_by_set[cluster_.GetSetIndexOfKey(key)].push_back(std::move(key));
   ++recall_count_;
   for (Bucket& bucket : buckets_) bucket.recall_number = recall_count_;
   TaskGroup calls(cluster_.scheduler);

@@ -31,6 +31,7 @@ struct ReadOptions {
 
 class Reader {
  public:
+  // It has the SetBinding of `proposer`. A bound reader takes no lease.
   Reader(ClusterClient& cluster, Proposer& proposer);
 
   // Repairs the register if its replicas keep disagreeing. Fails with EROFS without a quorum.

@@ -10,6 +10,7 @@
 #include "register/proposer.h"
 #include "register/quorum.h"
 #include "register/space_refusal.h"
+#include "rpc/redirects.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -61,6 +62,36 @@ Result<> Submission::MakeFailure(Error cause) const {
   return MakeError(EIO, "the outcome of the change is unknown: {}", cause.message);
 }
 
+bool ProposerKeyState::SelectSet(ReplicaSet& new_set) {
+  if (std::exchange(set, &new_set) == &new_set) return false;
+  if (IsEnabled(SafetyRule::kOwnershipEndsWithMove)) ownership.reset();
+  retained_lock.reset();
+  return true;
+}
+
+Round::Round(Proposer& proposer, ClusterClient& cluster, const Key& key, ProposerKeyState& state)
+    : proposer_(proposer),
+      cluster_(cluster),
+      key_(key),
+      state_(state),
+      set_(&proposer.GetSet(key)),
+      flags_(proposer.GetBinding().flags) {
+  state_.SelectSet(*set_);
+}
+
+// The move has copied the authors of the value, which still decide `attempt_`.
+bool Round::FollowSlotMap() {
+  set_ = &proposer_.GetSet(key_);
+  if (!state_.SelectSet(*set_)) return false;
+  CountBranch(attempt_ ? "accept with an unknown outcome redirected" : "round redirected");
+  if (!IsEnabled(SafetyRule::kRedirectKeepsAttempt)) attempt_.reset();
+  lock_.reset();
+  attempt_base_.reset();
+  refused_space_need_.reset();
+  is_prepare_refused_ = is_rewrite_refused_ = needs_all_promises_ = has_stalled_ = false;
+  return true;
+}
+
 Task<> Round::Run() {
   lock_ = std::move(state_.retained_lock);
   is_lock_inherited_ = lock_ != nullptr;
@@ -68,6 +99,14 @@ Task<> Round::Run() {
   Retry stall_retry(cluster_, cluster_.timing.quorum_timeout);
   Result<bool> is_finished = co_await RunAttempt();
   while (is_finished && !*is_finished) {
+    if (std::exchange(is_wrong_set_, false) && proposer_.GetBinding().set_index) {
+      is_finished = MakeRedirectError(*set_, key_);
+      break;
+    }
+    if (FollowSlotMap()) {
+      is_finished = co_await RunAttempt();
+      continue;
+    }
     if (std::exchange(has_stalled_, false) && !co_await stall_retry.BackOff()) {
       is_finished =
           MakeError(EROFS, "transfers of {} stall, although small requests are answered", FormatKey(key_));
@@ -120,15 +159,22 @@ Task<Result<bool>> Round::RunAttempt() {
   CO_RETURN_IF_ERROR(value_check_);
   // The results of the earlier mutators are discarded, so their caller will not use its reservation.
   if (!attempt_) state_.reservation.reset();
-  if (!set_.HasQuorum()) CO_RETURN_IF_ERROR(co_await WaitForQuorum());
+  FollowSlotMap();
+  if (!set_->HasQuorum()) {
+    CO_RETURN_IF_ERROR(co_await WaitForQuorum());
+    FollowSlotMap();
+  }
   if (std::exchange(is_guard_closed_, false)) {
     CO_ASSIGN_OR_RETURN(const bool is_resolved, co_await ResolveGuard());
     if (!is_resolved) co_return false;
   }
-  const bool is_contended = lock_ || cluster_.scheduler.GetTime() < state_.contention_expiry;
+  // The requests of a lock carry no flags, so the gate may refuse them.
+  const bool is_contended =
+      flags_.IsEmpty() && (lock_ || cluster_.scheduler.GetTime() < state_.contention_expiry);
   if (!state_.ownership && is_contended && !(lock_ && lock_->IsHeld())) {
     if (!lock_ && !attempt_ && RefuseContendedSubmissions()) co_return true;
     co_await LockKey();
+    if (set_ != &proposer_.GetSet(key_)) co_return false;
   }
   if (!attempt_) TakeSubmissions();
   const bool is_confirmed = !state_.ownership || IsRepair();
@@ -161,16 +207,19 @@ Task<Result<bool>> Round::RunAttempt() {
 
 // Lasts while any submission waits. See Proposer::Submit.
 Task<Result<>> Round::WaitForQuorum() {
-  if (!cluster_.timing.WaitsForOutages()) co_return co_await set_.WaitForQuorum();
+  if (!cluster_.timing.WaitsForOutages())
+    co_return co_await cluster_.WaitForQuorum(key_, proposer_.GetBinding());
   Signal probed(cluster_.scheduler);
-  for (OutageWait outage(set_, probed); outage.IsInOutage(); co_await probed.Wait()) {
-    if (submissions_.empty() && state_.queue.empty()) co_return set_.MakeNoQuorumError();
+  for (OutageWait outage(cluster_, key_, probed, proposer_.GetBinding()); outage.IsInOutage();
+       co_await probed.Wait()) {
+    if (submissions_.empty() && state_.queue.empty()) co_return set_->MakeNoQuorumError();
   }
   co_return {};
 }
 
 Task<Result<bool>> Round::ResolveGuard() {
   UnlockKey();
+  if (!proposer_.resolve_guard) co_return MakeError(EAGAIN, "the guard of {} is closed", FormatKey(key_));
   if (!submissions_.empty()) cluster_.scheduler.SetTraceId(submissions_.front().trace_id);
   const Result<bool> is_removed = co_await proposer_.resolve_guard(GetGuardKey(key_));
   is_directory_removed_ = is_removed.value_or(is_directory_removed_);
@@ -189,7 +238,7 @@ Task<Result<bool>> Round::ResolveGuard() {
 
 // Clients notice the end of an outage at different times, and the first ones could fill the list meanwhile.
 Task<bool> Round::YieldToInterruptedAuthors(const Value& value) {
-  const TimePoint recovery_time = set_.GetProber().GetRecoveryTime();
+  const TimePoint recovery_time = set_->GetProber().GetRecoveryTime();
   const TimePoint end_time = recovery_time + cluster_.timing.round_timeout;
   const TimePoint now = cluster_.scheduler.GetTime();
   if (now >= end_time) co_return false;
@@ -235,7 +284,7 @@ Task<> Round::LockKey() {
   const bool is_interrupted = lock_ || attempt_;
   const TimePoint now = cluster_.scheduler.GetTime();
   if (is_interrupted) priority_deadline_ = std::min(priority_deadline_, now + cluster_.timing.round_timeout);
-  lock_ = std::make_unique<FifoLock>(cluster_, LockRequest{key_, kRoundLockScope});
+  lock_ = std::make_unique<FifoLock>(cluster_, LockRequest{key_, kRoundLockScope}, set_);
   is_lock_inherited_ = false;
   if (is_interrupted && now < priority_deadline_) lock_->AddWaitCredit(cluster_.timing.history_lifetime);
   const LockReply reply = co_await lock_->Acquire();
@@ -267,21 +316,23 @@ void Round::UnlockKey() {
 
 Task<> Round::AcquireKey() {
   state_.ownership.reset();
-  const Ballot ballot = proposer_.MakeBallot(key_);
+  const Ballot ballot{set_->GetEpoch(), cluster_.clock.Tick(), proposer_.GetId()};
   has_lost_replica_ = false;
   // Without the lock, a refusal ends the prepare, which leaves the holder of the lock a quorum.
   const bool yields_to_lock = !lock_;
   // In a herd, each preempted accept would need a turn to learn its outcome.
   const bool yields_to_promise = yields_to_lock && !attempt_ && !submissions_.empty() &&
                                  submissions_.front().mode == UpdateMode::kUnlessContended;
-  Call call(set_, ReadRequest{.key = key_,
-                              .ballot = ballot,
-                              .yields_to_lock = yields_to_lock,
-                              .yields_to_promise = yields_to_promise});
+  Call call(*set_,
+            ReadRequest{.key = key_,
+                        .ballot = ballot,
+                        .yields_to_lock = yields_to_lock,
+                        .yields_to_promise = yields_to_promise},
+            flags_);
   // The third promise may save a rewrite, but a wait for a slow disk would cost more.
   const TimePoint deadline =
       needs_all_promises_ ? kNoDeadline : cluster_.scheduler.GetTime() + cluster_.timing.lock_duration / 4;
-  GatherPlan plan{.order = set_.OrderVoters()};
+  GatherPlan plan{.order = set_->OrderVoters()};
   // Every client in the queue would otherwise wait for a frozen replica in its turn.
   if (lock_) plan.hedge_delay = cluster_.timing.vote_hedge_delay;
   const std::optional<size_t> holder_index = IsRepair() ? submissions_.front().holder_index : std::nullopt;
@@ -292,8 +343,10 @@ Task<> Round::AcquireKey() {
     return base.is_chosen || (base.reply != nullptr && cluster_.scheduler.GetTime() >= deadline) ||
            (yields_to_lock && call.CountStatus(Status::kPreempted) > 0);
   });
+  is_wrong_set_ = call.IsWrongSet();
+  if (is_wrong_set_) co_return;
   if (call.CountStatus(Status::kPreempted) > 0) MarkContended();
-  is_prepare_refused_ = call.CountStatus(Status::kOk) < kQuorumSize && IsRefusalLasting(set_, call);
+  is_prepare_refused_ = call.CountStatus(Status::kOk) < kQuorumSize && IsRefusalLasting(*set_, call);
   if (holder_index && call.GetStatus(*holder_index) == Status::kPreempted) co_return;
   if (is_rewrite_refused_ && call.CountStatus(Status::kOk) == kReplicaCount &&
       !FindBase(call.replies).is_chosen) {
@@ -344,9 +397,10 @@ Task<Result<>> Round::RewriteValue(std::unique_ptr<Ownership> ownership) {
   EraseOverwrittenBlobs(ownership->value);
   if (!ownership->value.new_blobs.empty()) {
     CountBranch("rewrite carries blobs");
-    CO_ASSIGN_OR_RETURN(request.blobs, co_await FetchWholeBlobs(set_, key_, ownership->value.new_blobs));
+    CO_ASSIGN_OR_RETURN(request.blobs,
+                        co_await FetchWholeBlobs(*set_, key_, ownership->value.new_blobs, {.flags = flags_}));
     // The loss of the one disk with the blobs would then be the second loss of the set.
-    request.may_omit_blobs = is_rewrite_refused_ && co_await IsThirdReplicaRebuilding(set_);
+    request.may_omit_blobs = is_rewrite_refused_ && co_await IsThirdReplicaRebuilding(*set_);
     if (request.may_omit_blobs) DiscardLastAuthor(ownership->value);
   }
   ownership->version = ownership->GetNextVersion();
@@ -361,7 +415,7 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
   const bool is_exportable = IsExportable(ownership->value);
   // Elsewhere a refusal for lack of space leaves a quorum, and the copy would only cost time.
   std::optional<Value> base;
-  if (FindFailingReplica(set_)) base = ownership->value;
+  if (FindFailingReplica(*set_)) base = ownership->value;
   Proposal proposal(key_, ownership->value, ownership->version, version,
                     {is_directory_removed_, refused_space_need_}, proposer_.GetOpenBlobs());
   auto submission = submissions_.begin();
@@ -377,14 +431,14 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
     if (is_confirmed) state_.ownership = std::move(ownership);
     co_return is_confirmed || std::ranges::all_of(submissions_, will_retry);
   }
-  if (LacksSpace(set_, proposal.space_need_)) {
+  if (LacksSpace(*set_, proposal.space_need_)) {
     const size_t submission_count = submissions_.size();
-    if (co_await ConfirmLackOfSpace(set_, proposal.space_need_)) {
+    if (co_await ConfirmLackOfSpace(*set_, proposal.space_need_)) {
       refused_space_need_ = proposal.space_need_;
       co_return false;
     }
     // A call that has left during the wait was told that its change is not applied, and the proposal has it.
-    if (submissions_.size() != submission_count || !set_.HasQuorum()) co_return false;
+    if (submissions_.size() != submission_count || !set_->HasQuorum()) co_return false;
   }
   if (refused_space_need_ == SpaceNeed::kNone) {
     for (Submission& each : submissions_) each.result = MakeFullLogsError();
@@ -419,8 +473,8 @@ Task<bool> Round::ProposeChange(std::unique_ptr<Ownership> ownership, bool is_co
 Task<> Round::RecallLeases() {
   CountBranch("leases recalled before an accept");
   if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
-  Call call(set_, RecallLeasesRequest{key_});
-  co_await call.GatherQuorum({.order = set_.OrderVoters(), .initial_count = kReplicaCount});
+  Call call(*set_, RecallLeasesRequest{key_}, flags_);
+  co_await call.GatherQuorum({.order = set_->OrderVoters(), .initial_count = kReplicaCount});
 }
 
 Task<AcceptOutcome> Round::SendAccept(AcceptRequest request, const Value& value) {
@@ -429,7 +483,7 @@ Task<AcceptOutcome> Round::SendAccept(AcceptRequest request, const Value& value)
   const SpaceNeed space_need = request.space_need;
   if (proposer_.prepare_accept) proposer_.prepare_accept(key_);
   request.requests_lease = proposer_.write_leases.StartAccept(request, value);
-  const AcceptOutcome outcome = co_await RunAcceptPhase(set_, key_, std::move(request));
+  const AcceptOutcome outcome = co_await RunAcceptPhase(*set_, key_, std::move(request), flags_);
   if (outcome.result == AcceptResult::kChosen) {
     proposer_.ReportAccept(key_, value, outcome.replies);
     has_lost_replica_ = outcome.is_preempted;
@@ -442,6 +496,7 @@ Task<AcceptOutcome> Round::SendAccept(AcceptRequest request, const Value& value)
   }
   if (outcome.is_preempted) MarkContended();
   has_stalled_ = outcome.has_stalled;
+  is_wrong_set_ = outcome.is_wrong_set;
   is_guard_closed_ = outcome.is_guard_closed;
   if (outcome.lacks_space) {
     if (!is_rewrite) refused_space_need_ = space_need;

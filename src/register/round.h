@@ -50,6 +50,10 @@ struct Submission : AutoUnlinkHook {
 
 // What a proposer keeps about a key between rounds.
 struct ProposerKeyState {
+  // Returns true, and discards the ownership and the lock, if they belong to another set.
+  bool SelectSet(ReplicaSet& new_set);
+
+  ReplicaSet* set = nullptr;
   IntrusiveList<Submission> queue;
   bool is_busy = false;
   std::unique_ptr<Ownership> ownership;
@@ -63,8 +67,7 @@ struct ProposerKeyState {
 // A key has one round at a time. Each object serves one call of Run or AcquireKey.
 class Round {
  public:
-  Round(Proposer& proposer, ClusterClient& cluster, const Key& key, ProposerKeyState& state)
-      : proposer_(proposer), cluster_(cluster), key_(key), state_(state), set_(cluster.GetSetOfKey(key)) {}
+  Round(Proposer& proposer, ClusterClient& cluster, const Key& key, ProposerKeyState& state);
 
   // Takes submissions from the queue, and notifies each when it has its result.
   Task<> Run();
@@ -72,6 +75,8 @@ class Round {
   Task<> AcquireKey();
 
  private:
+  // Continues at the set that the slot map names now. Returns false if that is the same one.
+  bool FollowSlotMap();
   // Passes the lock to the next round, which queues again if it is no longer held.
   void RetainLock();
   void FinishSubmissions(const Result<>& result);
@@ -107,7 +112,8 @@ class Round {
   ClusterClient& cluster_;
   const Key& key_;
   ProposerKeyState& state_;
-  ReplicaSet& set_;
+  ReplicaSet* set_;  // Changes only between attempts.
+  RequestFlags flags_;
   IntrusiveList<Submission> submissions_;
   // The accept whose outcome is unknown, and its author.
   std::optional<std::pair<Version, OperationId>> attempt_;
@@ -119,7 +125,8 @@ class Round {
   bool is_guard_closed_ = false;
   std::optional<SpaceNeed> refused_space_need_;
   Result<> value_check_;  // An error once the replicas have refused an invalid value, which no retry changes.
-  bool has_stalled_ = false;  // See CallBase::HasStalled.
+  bool has_stalled_ = false;   // See CallBase::HasStalled.
+  bool is_wrong_set_ = false;  // See CallBase::IsWrongSet.
   bool needs_all_promises_ = false;
   bool has_lost_replica_ = false;  // One has promised a higher ballot than the owned one.
   std::unique_ptr<FifoLock> lock_;

@@ -25,11 +25,12 @@ std::string_view GetRequestName(const RequestType& /*request*/) {
 
 }  // namespace
 
-CallBase::CallBase(ReplicaSet& set, const Request& request)
+CallBase::CallBase(ReplicaSet& set, const Request& request, RequestFlags flags)
     : set_(set),
       scheduler_(set.GetCluster().scheduler),
       required_epoch_(set.GetEpoch()),
-      request_(++set.last_request_id_, request, set.GetCluster().network.feature_levels.Get()),
+      flags_(set.GetCluster().ChooseFlags(flags)),
+      request_(++set.last_request_id_, request, set.GetCluster().network.feature_levels.Get(), flags_),
       request_name_(std::visit([](const auto& body) { return GetRequestName(body); }, request)),
       replica_finished_(scheduler_) {
   set_.calls_.emplace(request_.id, this);
@@ -60,7 +61,7 @@ void CallBase::SendLaterToRemainingReplicas() {
 
 void CallBase::SendBesideTransfers(const Request& request) {
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    if (deliveries_[index].transfer) set_.GetChannel(index).SendOneWay(request);
+    if (deliveries_[index].transfer) set_.GetChannel(index).SendOneWay(request, flags_);
   }
 }
 
@@ -69,6 +70,10 @@ void CallBase::HandleReply(size_t replica_index, const ReplyHeader& header, Deco
   if (statuses_[replica_index] != Status::kPending) return;
   recovery_counts_[replica_index] = header.recovery_counts;
   Status status = header.status;
+  // An import goes to a set that the map does not name, and a lagging replica of that set may refuse it.
+  if (const std::optional<SlotLocation>& redirect = header.extension.redirect;
+      status == Status::kWrongSet && redirect && flags_.IsEmpty())
+    is_redirected_ |= set_.GetCluster().GetSetIndexOfSlot(redirect->slot) != set_.GetIndex();
   if (status == Status::kOk && required_epoch_.value_or(header.epoch) != header.epoch &&
       IsEnabled(SafetyRule::kVotesShareEpoch))
     status = Status::kWrongEpoch;
@@ -233,6 +238,7 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
   is_gathering_ = true;
   const absl::Cleanup finish_gathering = [this] { is_gathering_ = false; };
   while (!is_sufficient()) {
+    if (is_redirected_) co_return false;
     const size_t pending_count = CountStatus(Status::kPending);
     const bool needs_replica =
         pending_count == 0 || pending_count + CountStatus(Status::kOk) < plan.initial_count;

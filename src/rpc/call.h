@@ -56,9 +56,15 @@ class CallBase {
   const ReplyRecoveryCounts& GetRecoveryCounts() const { return recovery_counts_; }
   // A replica became kUnreachable because large transfers stall on the path to it.
   bool HasStalled() const { return has_stalled_; }
+  // A replica has refused a slot that the slot map now assigns to another set. That ends a Gather at once.
+  bool IsRedirected() const { return is_redirected_; }
+  // The same, or so many replicas have refused a slot that no quorum remains.
+  bool IsWrongSet() const {
+    return is_redirected_ || CountStatus(Status::kWrongSet) > kReplicaCount - kQuorumSize;
+  }
 
  protected:
-  CallBase(ReplicaSet& set, const Request& request);
+  CallBase(ReplicaSet& set, const Request& request, RequestFlags flags);
 
  private:
   friend class ReplicaSet;
@@ -93,12 +99,14 @@ class CallBase {
   ReplicaSet& set_;
   Scheduler& scheduler_;
   std::optional<Epoch> required_epoch_;
+  RequestFlags flags_;
   OutgoingRequest request_;
   std::string_view request_name_;
   std::array<Delivery, kReplicaCount> deliveries_;
   ReplyRecoveryCounts recovery_counts_{};
   bool is_gathering_ = false;  // Otherwise the caller may have references to the replies.
   bool has_stalled_ = false;
+  bool is_redirected_ = false;
   std::array<Status, kReplicaCount> statuses_{Status::kUnsent, Status::kUnsent, Status::kUnsent};
   Signal replica_finished_;
 };
@@ -108,7 +116,8 @@ class Call final : public CallBase {
  public:
   using Reply = typename RequestType::Reply;
 
-  Call(ReplicaSet& set, RequestType request) : CallBase(set, std::move(request)) {}
+  Call(ReplicaSet& set, RequestType request, RequestFlags flags = {})
+      : CallBase(set, std::move(request), flags) {}
 
   Task<bool> GatherQuorum(GatherPlan plan) {
     co_return co_await Gather(plan, [this] { return CountStatus(Status::kOk) >= kQuorumSize; });
@@ -130,8 +139,9 @@ class Call final : public CallBase {
 template <typename RequestType>
 Task<Outcome<typename RequestType::Reply>> CallReplica(ReplicaSet& set, size_t replica_index,
                                                        RequestType request, TimePoint deadline = kNoDeadline,
-                                                       bool needs_responsive = false) {
-  Call<RequestType> call(set, std::move(request));
+                                                       bool needs_responsive = false,
+                                                       RequestFlags flags = {}) {
+  Call<RequestType> call(set, std::move(request), flags);
   const Status status = co_await call.AskReplica(replica_index, deadline, needs_responsive);
   if (auto& reply = call.replies[replica_index]) co_return std::move(*reply);
   co_return tl::unexpected(status);

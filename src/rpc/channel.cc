@@ -126,10 +126,10 @@ SendResult Channel::SendNow(const OutgoingRequest& request) {
   return {.is_accepted = true};
 }
 
-void Channel::SendOneWay(const Request& request) {
+void Channel::SendOneWay(const Request& request, RequestFlags flags) {
   if (connection_ == nullptr || !HasQueueSpace()) return;
   set_.GetCluster().tracer.CountRequest();
-  connection_->Send(set_.GetCluster().EncodeRequest(kUnsolicitedId, request));
+  connection_->Send(set_.GetCluster().EncodeRequest(kUnsolicitedId, request, flags));
 }
 
 std::unique_ptr<Connection> Channel::OpenConnection(ConnectionHandler& handler) {

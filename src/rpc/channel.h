@@ -39,7 +39,7 @@ class Channel final : public ConnectionHandler {
   // Sends the request within Timing::third_replica_delay, and before any later one. Its reply is ignored.
   void SendLater(OutgoingRequest request);
   // Best effort: sends only on an existing connection.
-  void SendOneWay(const Request& request);
+  void SendOneWay(const Request& request, RequestFlags flags = {});
   // Pings the replica if it is silent or failing, and replaces connections that make no progress.
   void Probe(bool pings_healthy_replica = false);
   void SendPing();

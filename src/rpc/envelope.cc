@@ -12,8 +12,10 @@ namespace mendfs {
 
 template <>
 inline constexpr auto kFields<HeaderExtension> = std::tuple{
-    Field{1, &HeaderExtension::required_level},
-    Field{2, &HeaderExtension::usable_level},
+    Field{1, &HeaderExtension::required_level},   Field{2, &HeaderExtension::usable_level},
+    Field{3, &HeaderExtension::slot_map_version}, Field{150, &HeaderExtension::layout_version},
+    Field{151, &HeaderExtension::import_move_id}, Field{152, &HeaderExtension::is_replication},
+    Field{153, &HeaderExtension::redirect},
 };
 
 namespace {
@@ -111,9 +113,10 @@ Fragments FinishMessage(Encoder& encoder) {
   return fragments;
 }
 
-Fragments EncodeRequest(RequestId id, const Request& request, const FeatureLevels& levels) {
+Fragments EncodeRequest(RequestId id, const Request& request, const FeatureLevels& levels,
+                        RequestFlags flags) {
   Encoder encoder;
-  encoder(MessageHeader{}, id, HeaderExtension::Make(levels));
+  encoder(MessageHeader{}, id, HeaderExtension::Make(levels, flags));
   std::visit([&]<typename RequestType>(const RequestType& body) { encoder(kRequestCode<RequestType>, body); },
              request);
   return FinishMessage(encoder);

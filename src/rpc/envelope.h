@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/feature_levels.h"
 #include "protocol/messages.h"
+#include "rpc/request_flags.h"
 
 namespace mendfs {
 
@@ -33,9 +34,23 @@ struct HeaderExtension {
   // The FeatureLevels of the sender.
   FeatureLevel required_level = 0;
   FeatureLevel usable_level = 0;
+  // In a reply: the versions of what the sender would return for a GetSlotMapRequest.
+  uint64_t slot_map_version = 0;
+  uint64_t layout_version = 0;
+  // In a request: its RequestFlags.
+  MoveId import_move_id = 0;
+  bool is_replication = false;
+  // With Status::kWrongSet, if the sender knows the owner of the refused slot.
+  std::optional<SlotLocation> redirect;
   UnknownFields unknown_fields;
 
-  static HeaderExtension Make(const FeatureLevels& levels) { return {levels.required, levels.usable}; }
+  static HeaderExtension Make(const FeatureLevels& levels, RequestFlags flags = {}) {
+    return {.required_level = levels.required,
+            .usable_level = levels.usable,
+            .import_move_id = flags.import_move_id,
+            .is_replication = flags.is_replication};
+  }
+  RequestFlags GetFlags() const { return {import_move_id, is_replication}; }
   FeatureLevels GetLevels() const { return {required_level, usable_level}; }
 };
 
@@ -76,7 +91,8 @@ Fragments EncodeMessage(const Parts&... parts) {
   return FinishMessage(encoder);
 }
 
-Fragments EncodeRequest(RequestId id, const Request& request, const FeatureLevels& levels = {});
+Fragments EncodeRequest(RequestId id, const Request& request, const FeatureLevels& levels = {},
+                        RequestFlags flags = {});
 // Fails with ENOSYS if this build does not know the code.
 Result<RequestEnvelope> DecodeRequest(const Buffer& message);
 

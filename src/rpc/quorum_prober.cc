@@ -31,40 +31,56 @@ bool IsQuorumReconnecting(ReplicaSet& set) {
 
 }  // namespace
 
-OutageWait::OutageWait(ReplicaSet& set, Signal& signal) : prober_(set.GetProber()), signal_(signal) {
-  if (prober_.WaitsForOutages()) prober_.waits_.push_back(*this);
+OutageWait::OutageWait(ReplicaSet& set, Signal& signal) : prober_(&set.GetProber()), signal_(signal) {
+  if (prober_->WaitsForOutages()) prober_->waits_.push_back(*this);
+}
+
+OutageWait::OutageWait(ClusterClient& cluster, std::string_view key, Signal& signal,
+                       const SetBinding& binding)
+    : OutageWait(cluster.GetSetOfKey(key, binding), signal) {
+  if (!binding.set_index) slot_ = GetSlot(key);
+}
+
+void OutageWait::FollowSlot() {
+  if (!slot_ || !is_linked()) return;
+  QuorumProber& prober = prober_->set_.GetCluster().GetSetOfSlot(*slot_).GetProber();
+  if (std::exchange(prober_, &prober) == &prober) return;
+  unlink();
+  prober.waits_.push_back(*this);
+  initial_probed_duration_.reset();
 }
 
 bool OutageWait::IsInOutage() {
-  if (!is_linked() || prober_.set_.HasQuorum()) {
+  FollowSlot();
+  if (!is_linked() || prober_->set_.HasQuorum()) {
     initial_probed_duration_.reset();
     return false;
   }
-  if (!initial_probed_duration_) initial_probed_duration_ = prober_.GetCurrentProbedDuration();
-  prober_.ExtendSeries();
+  if (!initial_probed_duration_) initial_probed_duration_ = prober_->GetCurrentProbedDuration();
+  prober_->ExtendSeries();
   return true;
 }
 
-bool OutageWait::IsConfirmed() { return IsInOutage() && prober_.HasSeriesLasted(); }
+bool OutageWait::IsConfirmed() { return IsInOutage() && prober_->HasSeriesLasted(); }
 
 Result<> OutageWait::CheckInterrupt() {
   if (!IsConfirmed()) return {};
-  CallContext* call = prober_.set_.GetCluster().tracer.calls.FindCurrentCall();
+  CallContext* call = prober_->set_.GetCluster().tracer.calls.FindCurrentCall();
   if (call == nullptr || !call->PollInterrupt()) return {};
   CountBranch("wait for a quorum interrupted");
-  return prober_.set_.MakeNoQuorumError();
+  return prober_->set_.MakeNoQuorumError();
 }
 
 Result<> OutageWait::CheckRefusal() {
   RETURN_IF_ERROR(CheckInterrupt());
   if (!initial_probed_duration_) return {};
-  const ReplicaSet& set = prober_.set_;
-  const Duration waited_duration = prober_.probed_duration_ - *initial_probed_duration_;
-  if (!prober_.IsOutageConfirmed(waited_duration)) return {};
+  const ReplicaSet& set = prober_->set_;
+  const Duration waited_duration = prober_->probed_duration_ - *initial_probed_duration_;
+  if (!prober_->IsOutageConfirmed(waited_duration)) return {};
   const CallTable& calls = set.GetCluster().tracer.calls;
   if (CallContext* call = calls.FindCurrentCall(); call != nullptr && !call->is_refused) {
-    const Duration total_duration =
-        std::max(waited_duration, std::min(waited_duration + call->queue_duration, prober_.outage_duration_));
+    const Duration total_duration = std::max(
+        waited_duration, std::min(waited_duration + call->queue_duration, prober_->outage_duration_));
     if (total_duration < set.GetTiming().outage_timeout && !calls.is_stopping && !set.IsMisconfigured())
       return {};
     call->is_refused = true;
@@ -101,11 +117,11 @@ void QuorumProber::ExtendSeries() {
   if (probe_task_.IsEmpty()) probe_task_.Spawn(ProbeReplicas());
 }
 
-Task<Result<>> QuorumProber::WaitForQuorum() {
+Task<Result<>> QuorumProber::WaitForQuorum(std::optional<Slot> slot) {
   if (set_.HasQuorum()) co_return {};
   const Duration initial_probed_duration = probed_duration_;
   OutageWait wait(set_, interval_ended_);
-  while (!set_.HasQuorum()) {
+  while (!set_.HasQuorum() && (!slot || set_.GetCluster().GetSetIndexOfSlot(*slot) == set_.GetIndex())) {
     ExtendSeries();
     if (WaitsForOutages() ? !wait.CheckRefusal()
                           : IsOutageConfirmed(probed_duration_ - initial_probed_duration)) {

@@ -3,14 +3,17 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 
 #include "base/result.h"
 #include "base/scheduler.h"
 #include "base/task.h"
+#include "rpc/request_flags.h"
 
 namespace mendfs {
 
 class CallContext;
+class ClusterClient;
 class QuorumProber;
 class ReplicaSet;
 
@@ -19,6 +22,8 @@ class ReplicaSet;
 class OutageWait : public AutoUnlinkHook {
  public:
   OutageWait(ReplicaSet& set, Signal& signal);
+  // For the set of `key`, and for the next one if its slot moves.
+  OutageWait(ClusterClient& cluster, std::string_view key, Signal& signal, const SetBinding& binding = {});
   OutageWait(const OutageWait&) = delete;
   OutageWait& operator=(const OutageWait&) = delete;
 
@@ -35,7 +40,10 @@ class OutageWait : public AutoUnlinkHook {
  private:
   friend class QuorumProber;
 
-  QuorumProber& prober_;
+  void FollowSlot();
+
+  QuorumProber* prober_;
+  std::optional<Slot> slot_;
   Signal& signal_;
   std::optional<Duration> initial_probed_duration_;
 };
@@ -47,7 +55,8 @@ class QuorumProber {
   // Fails with EROFS if the quorum has been lost for Timing::quorum_timeout and the current probes confirm
   // it. Callers that follow each other closely share those probes, and therefore do not wait for their own.
   // With a Timing::outage_timeout, OutageWait::CheckRefusal decides.
-  Task<Result<>> WaitForQuorum();
+  // Also succeeds once the slot map assigns `slot` to another set.
+  Task<Result<>> WaitForQuorum(std::optional<Slot> slot = std::nullopt);
   // Ends the wait without the delay of a probe interval.
   void HandleReply() {
     if (outage_duration_ > Duration::zero()) EndOutageIfOver();

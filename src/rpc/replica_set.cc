@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "rpc/call.h"
 #include "rpc/cluster_client.h"
+#include "rpc/map_refresher.h"
 
 namespace mendfs {
 namespace {
@@ -222,6 +223,8 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   has_received_reply_ = true;
   prober_.HandleReply();
   cluster_.clock.Observe(header.clock);
+  cluster_.GetMapRefresher().HandleReply(header.extension,
+                                         {.member_index = set_index_ * kReplicaCount + replica_index});
   if (header.id == kPingId) HandlePingReply(replica_index, header, decoder);
   const bool is_known_history = header.history_digest == membership_.ComputeHistoryDigest() ||
                                 !IsEnabled(SafetyRule::kClientChecksHistory);

@@ -84,7 +84,9 @@ class RpcServer::Endpoint final : public ConnectionHandler {
                           connection_->GetRemoteRole(),
                           EstimateRequestBytes(envelope->request, message.GetSize()),
                           std::holds_alternative<ReadBlobsRequest>(envelope->request),
-                          traffic != nullptr && !IsMonitoringRequest(envelope->request)};
+                          traffic != nullptr && !IsMonitoringRequest(envelope->request),
+                          Duration::zero(),
+                          envelope->extension.GetFlags()};
       if (caller.is_counted) CountRequest(envelope->request, message.GetSize());
       if (caller.is_cancellable) is_cancelled_by_id.emplace(caller.request_id, false);
       reserved_bytes += caller.reserved_bytes;

@@ -27,6 +27,7 @@ struct Caller {
   bool is_cancellable = false;
   bool is_counted = false;  // In the traffic of its host.
   Duration queue_delay{};   // For how long the request has waited to start.
+  RequestFlags flags;
 };
 
 class RpcServer {
@@ -62,7 +63,8 @@ class RpcServer {
     header.id = caller.request_id;
     header.status = outcome ? Status::kOk : outcome.error();
     if (is_abandoned) header.status = Status::kBusy;
-    header.extension = HeaderExtension::Make(network_->feature_levels.Get());
+    header.extension.required_level = network_->feature_levels.Get().required;
+    header.extension.usable_level = network_->feature_levels.Get().usable;
     if (header.status != Status::kOk) {
       SendToCaller(caller, EncodeMessage(header));
     } else if constexpr (std::is_same_v<Reply, ServerStatus>) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "rpc/cluster_client.h"
+#include "rpc/map_refresher.h"
 
 namespace mendfs {
 
@@ -36,6 +37,7 @@ void ServerConnection::HandleMessage(Buffer message) {
     HandleClose(header.error());
     return;
   }
+  cluster_.GetMapRefresher().HandleReply(header->extension, {server_index_, address_});
   const auto reply = replies_.find(header->id);
   if (reply == replies_.end()) return;
   if (header->status == Status::kOk) {

@@ -43,6 +43,10 @@ TrafficClass Classify(const ScanRequest& request, size_t /*message_bytes*/) {
   return {.cost_bytes = std::min(kTypicalRowBytes * request.row_limit, kTypicalShardBytes)};
 }
 
+TrafficClass Classify(const GetSlotMapRequest& /*request*/, size_t /*message_bytes*/) {
+  return {.cost_bytes = kTypicalShardBytes};
+}
+
 // A heartbeat and the report of a few files stay on the control connection.
 TrafficClass Classify(const KeepOpenRequest& /*request*/, size_t message_bytes) { return {message_bytes}; }
 TrafficClass Classify(const ProbeRequest& /*request*/, size_t message_bytes) {
@@ -81,8 +85,9 @@ size_t CountBytes(std::span<const Buffer> buffers) {
   return byte_count;
 }
 
-OutgoingRequest::OutgoingRequest(RequestId id, const Request& request, const FeatureLevels& levels)
-    : id(id), message(EncodeRequest(id, request, levels)) {
+OutgoingRequest::OutgoingRequest(RequestId id, const Request& request, const FeatureLevels& levels,
+                                 RequestFlags flags)
+    : id(id), message(EncodeRequest(id, request, levels, flags)) {
   const size_t message_bytes = CountBytes(message);
   traffic_class = std::visit([&](const auto& each) { return Classify(each, message_bytes); }, request);
 }

@@ -33,7 +33,8 @@ struct TrafficClass {
 };
 
 struct OutgoingRequest {
-  OutgoingRequest(RequestId id, const Request& request, const FeatureLevels& levels = {});
+  OutgoingRequest(RequestId id, const Request& request, const FeatureLevels& levels = {},
+                  RequestFlags flags = {});
 
   RequestId id;
   Fragments message;

@@ -50,10 +50,11 @@ Fragments FinishMessage(Encoder& encoder) {
   return FinishCurrentMessage(encoder);
 }
 
-Fragments EncodeRequest(RequestId id, const Request& request, const FeatureLevels& levels) {
+Fragments EncodeRequest(RequestId id, const Request& request, const FeatureLevels& levels,
+                        RequestFlags flags) {
   return std::visit(
       [&]<typename RequestType>(const RequestType& body) {
-        return EncodeMessage(id, SelectCode<RequestType>(levels), body, HeaderExtension::Make(levels));
+        return EncodeMessage(id, SelectCode<RequestType>(levels), body, HeaderExtension::Make(levels, flags));
       },
       request);
 }

@@ -178,6 +178,14 @@ Task<Outcome<ServerStatus>> Server::Handle(const Caller& /*caller*/, const Statu
   co_return GetStatus();
 }
 
+Task<Outcome<SlotMapReply>> Server::Handle(const Caller& /*caller*/, const GetSlotMapRequest& request) {
+  co_return heal_context_.GetSession().cluster.MakeSlotMapReply(request);
+}
+
+Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const MergeSlotMapRequest& request) {
+  co_return heal_context_.GetSession().cluster.MergeSlotMapReply(request.map);
+}
+
 Task<Outcome<std::string>> Server::Handle(const Caller& /*caller*/, const ProbeRequest& request) {
   co_return request.padding.substr(0, kProbeBytes);
 }

@@ -157,9 +157,10 @@ bool NeedsAdminKey(const Request& request) {
                  ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest,
                  FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest,
                  HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
-                 ConnectBackRequest, RecordMoveRequest, ListOlderProgramsRequest, StoreFeatureLevelsRequest,
-                 GetPublicationAgeRequest, ListAnnouncedUnlinksRequest, StartTrackerRequest,
-                 PollTrackerRequest, SetLeaseDeadlineRequest, ImportSlotStateRequest>(request);
+                 ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest, ListOlderProgramsRequest,
+                 StoreFeatureLevelsRequest, GetPublicationAgeRequest, ListAnnouncedUnlinksRequest,
+                 StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest, ImportSlotStateRequest>(
+      request);
 }
 
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {

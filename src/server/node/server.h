@@ -125,6 +125,8 @@ class Server {
                                                            const RequestType& /*request*/) {
     co_return tl::unexpected(Status::kUnknownRequest);
   }
+  Task<Outcome<SlotMapReply>> Handle(const Caller& caller, const GetSlotMapRequest& request);
+  Task<Outcome<bool>> Handle(const Caller& caller, const MergeSlotMapRequest& request);
   // For the requests of a Standby.
   template <typename RequestType>
     requires kIsAnyOf<RequestType, ClaimMemberRequest, HandoverRequest>
