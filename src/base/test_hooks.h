@@ -94,6 +94,8 @@ enum class SafetyRule : uint8_t {
   kRedirectKeepsAttempt,            // A change that the move has copied is applied again.
   kOwnershipEndsWithMove,           // A ballot that the source has promised overwrites a value elsewhere.
   kReportFollowsSlot,               // The new set of a slot deletes an open file.
+  kSlotReleaseNeedsBarriers,        // The source erases a slot of which the destination lacks a copy.
+  kEpochFollowsSlot,  // A file whose creation has the source's epoch cannot be opened after the move.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,
@@ -194,6 +196,7 @@ class TestHooks {
   size_t max_separate_holder_count = SIZE_MAX;
   size_t min_stream_bytes = SIZE_MAX;
   size_t min_garbage_bytes = SIZE_MAX;
+  size_t max_import_bytes = SIZE_MAX;
 };
 
 inline thread_local TestHooks* test_hooks = nullptr;
@@ -238,6 +241,11 @@ inline size_t LimitMinStreamBytes(size_t byte_count) {
 // Lets small runs repack a blob.
 inline size_t LimitMinGarbageBytes(size_t byte_count) {
   return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->min_garbage_bytes);
+}
+
+// Lets small runs import a file with several accepts, and reach a large or busy slot.
+inline size_t LimitImportBytes(size_t byte_count) {
+  return test_hooks == nullptr ? byte_count : std::min(byte_count, test_hooks->max_import_bytes);
 }
 
 // Records that a rare branch was reached. `name` is a string literal.

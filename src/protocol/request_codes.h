@@ -78,6 +78,8 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<PollTrackerRequest>{151},
     CodeOf<SetLeaseDeadlineRequest>{152},
     CodeOf<ImportSlotStateRequest>{153},
+    CodeOf<GetMoveStatusRequest>{160},
+    CodeOf<ListClosedSlotsRequest>{161},
     CodeOf<GetSlotMapRequest>{168},
     CodeOf<MergeSlotMapRequest>{169},
     CodeOf<ReadUsageRequest>{170},

@@ -33,7 +33,8 @@ struct SlotGate {
   Clock handover_clock = 0;  // At or above every ballot and observation of an earlier owner.
   // The set may lack the reports of the slot's open files, so it deletes no orphan.
   bool keeps_orphans = false;
-  bool needs_release = false;  // A kMoved set may still hold records of the slot.
+  bool needs_release = false;            // A kMoved set may still hold records of the slot.
+  int64_t seal_timeout_nanoseconds = 0;  // After this long, the set's replicas abort or finish the seal.
   UnknownFields unknown_fields;
 
   // The gate of a set that has no record of it.

@@ -110,10 +110,15 @@ inline constexpr auto kFields<Counter> = std::tuple{
 
 template <>
 inline constexpr auto kFields<SlotGate> = std::tuple{
-    Field{1, &SlotGate::state},         Field{2, &SlotGate::move_id},
-    Field{3, &SlotGate::seal_id},       Field{4, &SlotGate::other_set_index},
-    Field{5, &SlotGate::horizon},       Field{6, &SlotGate::handover_clock},
-    Field{7, &SlotGate::keeps_orphans}, Field{8, &SlotGate::needs_release},
+    Field{1, &SlotGate::state},
+    Field{2, &SlotGate::move_id},
+    Field{3, &SlotGate::seal_id},
+    Field{4, &SlotGate::other_set_index},
+    Field{5, &SlotGate::horizon},
+    Field{6, &SlotGate::handover_clock},
+    Field{7, &SlotGate::keeps_orphans},
+    Field{8, &SlotGate::needs_release},
+    Field{9, &SlotGate::seal_timeout_nanoseconds},
 };
 
 template <>

@@ -78,6 +78,11 @@ bool HasValidFields(const DescribeHostsRequest& request) {
   return request.host_ids.size() <= kMaxDescribedHostCount;
 }
 
+bool HasValidFields(const ListClosedSlotsRequest& request) {
+  return request.slots.size() <= kSlotCount &&
+         std::ranges::all_of(request.slots, [](Slot slot) { return slot < kSlotCount; });
+}
+
 bool HasValidFields(const KeepOpenRequest& request) { return AreValidBuckets(request.buckets); }
 
 bool HasValidFields(const ScanRequest& request) {
@@ -151,16 +156,15 @@ bool IsWellFormed(const Request& request) {
 }
 
 bool NeedsAdminKey(const Request& request) {
-  return IsAnyOf<ScanLostRangeRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
-                 SkipPeerRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest,
-                 FetchRequest, ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest,
-                 ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest,
-                 FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest,
-                 HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
-                 ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest, ListOlderProgramsRequest,
-                 StoreFeatureLevelsRequest, GetPublicationAgeRequest, ListAnnouncedUnlinksRequest,
-                 StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest, ImportSlotStateRequest>(
-      request);
+  return IsAnyOf<
+      ScanLostRangeRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
+      SkipPeerRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,
+      ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest, SurveyClientsRequest,
+      PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest,
+      ClaimMemberRequest, HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
+      ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest, ListOlderProgramsRequest,
+      StoreFeatureLevelsRequest, GetPublicationAgeRequest, ListAnnouncedUnlinksRequest, StartTrackerRequest,
+      PollTrackerRequest, SetLeaseDeadlineRequest, ListClosedSlotsRequest, ImportSlotStateRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {

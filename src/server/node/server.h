@@ -120,7 +120,7 @@ class Server {
   Task<Outcome<UsageReply>> Handle(const Caller& caller, const ReadUsageRequest& request);
   template <typename RequestType>
     requires kIsAnyOf<RequestType, StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest,
-                      ImportSlotStateRequest>
+                      ImportSlotStateRequest, GetMoveStatusRequest, ListClosedSlotsRequest>
   static Task<Outcome<typename RequestType::Reply>> Handle(const Caller& /*caller*/,
                                                            const RequestType& /*request*/) {
     co_return tl::unexpected(Status::kUnknownRequest);
