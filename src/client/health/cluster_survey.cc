@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/task_group.h"
+#include "cluster/layout.h"
 
 namespace mendfs {
 
@@ -10,7 +11,7 @@ Task<> ClusterSurvey::Refresh() { return AskServers(std::nullopt); }
 
 Task<> ClusterSurvey::RefreshForServer(size_t server_index) {
   const std::optional<size_t> member_index = FindMemberIndex(server_index);
-  if (!member_index || !cluster_.map.spare_addresses.empty()) co_return co_await Refresh();
+  if (!member_index || cluster_.map.HasSpares()) co_return co_await Refresh();
   co_await AskServers(*member_index / kReplicaCount);
 }
 
@@ -18,12 +19,12 @@ std::set<ClusterSurvey::ServerAddress> ClusterSurvey::ListAddresses(std::optiona
   const ClusterMap& map = cluster_.map;
   std::set<ServerAddress> addresses;
   for (size_t index = 0; index < GetMemberCount(); ++index) {
-    if (set_index.value_or(index / kReplicaCount) == index / kReplicaCount)
+    if (set_index.value_or(index / kReplicaCount) == index / kReplicaCount && !map.IsSetRemoved(index / kReplicaCount))
       addresses.emplace(GetMember(index).server_index, GetMember(index).GetAddress(map));
   }
   for (size_t index = 0; !set_index && index < map.GetServerCount(); ++index) {
     const auto next = addresses.lower_bound({index, ""});
-    if (next == addresses.end() || next->first != index)
+    if ((next == addresses.end() || next->first != index) && !map.IsServerRemoved(index))
       addresses.emplace(index, map.GetServerAddress(index));
   }
   return addresses;
@@ -60,6 +61,17 @@ Task<> ClusterSurvey::AskServer(Server& server) {
   server.status = std::move(*status);
 }
 
+bool ClusterSurvey::IsSetInService(size_t set_index) const {
+  return !cluster_.map.IsSetRemoved(set_index) &&
+         (cluster_.map.GetLayout().GetSetState(set_index) != SetState::kJoining || CountVoters(set_index) > 0);
+}
+
+std::vector<size_t> ClusterSurvey::ListSetsInService() const {
+  std::vector<size_t> set_indexes = cluster_.map.ListRemainingSetIndexes();
+  std::erase_if(set_indexes, [this](size_t set_index) { return !IsSetInService(set_index); });
+  return set_indexes;
+}
+
 const Membership& ClusterSurvey::GetMembership(size_t set_index) const {
   return cluster_.GetSet(set_index).GetMembership();
 }
@@ -71,6 +83,7 @@ const Member& ClusterSurvey::GetMember(size_t member_index) const {
 std::optional<size_t> ClusterSurvey::FindMemberIndex(size_t server_index) const {
   std::optional<size_t> member_index;
   for (size_t index = 0; index < GetMemberCount(); ++index) {
+    if (cluster_.map.IsSetRemoved(index / kReplicaCount)) continue;
     // The initial membership is only assumed for a set of which no server has answered.
     if (GetMember(index).server_index == server_index && (!member_index || HasSources(index)))
       member_index = index;

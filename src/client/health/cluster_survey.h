@@ -27,6 +27,9 @@ class ClusterSurvey {
   Task<> RefreshForServer(size_t server_index);
 
   size_t GetMemberCount() const { return cluster_.map.GetMemberCount(); }
+  // False for a removed set, and for an added one whose servers have not been started.
+  bool IsSetInService(size_t set_index) const;
+  std::vector<size_t> ListSetsInService() const;
   const Membership& GetMembership(size_t set_index) const;
   const Member& GetMember(size_t member_index) const;
   // Returns the member index at which some set names the server.

@@ -3,15 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/test_hooks.h"
 #include "client/health/cluster_survey.h"
+#include "cluster/layout.h"
 #include "server/heal/records/table_repair.h"
 #include "server/node/damaged_store.h"
 #include "server/node/server.h"
 #include "server/node/standby.h"
 #include "server/node/store_owner.h"
+#include "server/node/stored_layout.h"
 #include "server/replica/stored_feature_levels.h"
 
 namespace mendfs {
@@ -37,7 +38,7 @@ struct Interruption {
 // Opens the store and serves it in one role, until something needs the store closed.
 class StoreService {
  public:
-  StoreService(Scheduler& scheduler, Network& network, Disk& disk, const NodeOptions& options)
+  StoreService(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions& options)
       : scheduler_(scheduler), network_(network), disk_(disk), options_(options) {}
 
   Task<Interruption> Run(Signal* shutdown) {
@@ -80,6 +81,14 @@ class StoreService {
     }
   }
 
+  Result<> ApplyStoredLayout(const ReplicaMetadata& metadata) {
+    ClusterMap& map = options_.cluster_map;
+    RETURN_IF_ERROR(ApplyLayout(map, LoadStoredLayout(*store_).encoded_layout));
+    const size_t member_index = std::max(metadata.member_index, metadata.claim ? metadata.claim->member_index : 0);
+    if (member_index < map.GetMemberCount()) return {};
+    return MakeError(EINVAL, "the directory belongs to set {}, which the configuration lacks; copy the file that `mendfs set add` has written", member_index / kReplicaCount);
+  }
+
   Task<Result<ReplicaMetadata>> Open() {
     const StoreCallbacks callbacks{
         [this](std::string_view blob_key, uint32_t size) { HandleLostBlob(blob_key, size); },
@@ -87,6 +96,7 @@ class StoreService {
     CO_ASSIGN_OR_RETURN(store_, co_await OpenStore(scheduler_, disk_, options_.store, callbacks));
     CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
                         LoadMetadata(*store_, options_.cluster_map, options_.server_index, network_.program));
+    CO_RETURN_IF_ERROR(ApplyStoredLayout(metadata));
     UpgradeFormat(*store_, metadata);
     level_recorder_.emplace(*store_, network_);
     // Whichever member this store becomes has not voted yet.
@@ -126,7 +136,7 @@ class StoreService {
   Scheduler& scheduler_;
   Network& network_;
   Disk& disk_;
-  const NodeOptions& options_;
+  NodeOptions& options_;  // Its map grows with the stored layout.
   std::optional<Interruption> interruption_;
   Signal interrupted_{scheduler_};
   std::unique_ptr<Store> store_;
@@ -170,7 +180,7 @@ Task<Result<>> WaitForVotingPeers(Scheduler& scheduler, Network& network, const 
     co_await survey.RefreshForServer(options.server_index);
     const std::optional<size_t> member_index = survey.FindMemberIndex(options.server_index);
     if (member_index ? survey.HasSources(*member_index)
-                     : std::ranges::all_of(std::views::iota(size_t{0}, cluster.GetSetCount()), has_quorum))
+                     : std::ranges::all_of(survey.ListSetsInService(), has_quorum))
       co_return {};
     co_await scheduler.Sleep(options.timing.digest_interval);
   }

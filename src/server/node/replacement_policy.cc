@@ -113,9 +113,14 @@ bool ReplacementPolicy::CountsTowardLimit(const MemberHistory& history) const {
 void ReplacementPolicy::ObserveSurvey(TimePoint now) {
   const TimePoint previous_time = std::exchange(now_, now);
   size_t affected_count = 0;
+  histories_.resize(survey_.GetMemberCount());
   for (size_t index = 0; index < histories_.size(); ++index) {
     MemberHistory& history = histories_[index];
     if (const MemberId id = survey_.GetMember(index).id; history.member_id != id) history = {id};
+    if (!survey_.IsSetInService(index / kReplicaCount)) {
+      history = {history.member_id};
+      continue;
+    }
     const bool is_absent = IsAbsent(survey_, index);
     ObserveAbsence(index, is_absent, now - previous_time);
     history.slowness.ObserveSurvey(survey_, index, is_absent, now, timing_);

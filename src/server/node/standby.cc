@@ -14,6 +14,7 @@
 #include "server/node/replacement_policy.h"
 #include "server/node/request_rules.h"
 #include "server/node/retired_store.h"
+#include "server/node/stored_layout.h"
 #include "server/replica/blob_reads.h"
 #include "server/replica/set_space.h"
 #include "server/storage/disk.h"
@@ -49,6 +50,7 @@ class Standby {
                  metadata_.member_id ? "retired from its set" : "with an empty store");
     while (true) {
       co_await survey_.RefreshForServer(options_.server_index);
+      if (!layout_recorder_.IsLayoutSaved()) co_await layout_recorder_.Save();
       ObserveSurvey();
       if (metadata_.member_id && GetState() != ReplicaState::kStalled) OfferBlobs();
       if (!metadata_.claim) CO_RETURN_IF_ERROR(co_await ChooseAction());
@@ -67,6 +69,8 @@ class Standby {
   bool IsNamed() const { return survey_.FindMemberIndex(options_.server_index).has_value(); }
 
   Task<> SaveDurably() {
+    // The metadata may name a set that only the layout has.
+    if (!layout_recorder_.IsLayoutSaved()) co_await layout_recorder_.Save();
     SaveMetadata(store_, metadata_);
     co_await store_.WaitUntilDurable(store_.GetPosition());
   }
@@ -138,6 +142,8 @@ class Standby {
   }
 
   Task<Result<>> ChooseAction() {
+    if (cluster_.map.IsServerRemoved(options_.server_index))
+      co_return MakeError(EIDRM, "server {} has been removed with its set", options_.server_index);
     if (IsNewerThanMembers() || IsDivergedFromMembers()) co_return {};
     if (const std::optional<size_t> member_index = survey_.FindMemberIndex(options_.server_index)) {
       // The survey may be outdated, or `server replace` may not have been run yet, so the server waits.
@@ -293,11 +299,13 @@ class Standby {
 
   // Asks the members of one complete set, once. A retired server supplies its data until its own set is one.
   Task<Result<>> CheckNotMoved() {
-    if (has_checked_move_ || !survey_.IsSetComplete(metadata_.member_index / kReplicaCount)) co_return {};
+    const size_t member_index = cluster_.map.IsSetRemoved(metadata_.member_index / kReplicaCount)
+                                    ? cluster_.map.ListRemainingSetIndexes().front() * kReplicaCount
+                                    : metadata_.member_index;
+    if (has_checked_move_ || !survey_.IsSetComplete(member_index / kReplicaCount)) co_return {};
     has_checked_move_ = true;
-    const auto [next_index, previous_index] = GetPeerServerIndexes(metadata_.member_index);
-    const std::array<size_t, kReplicaCount> member_indexes{metadata_.member_index, next_index,
-                                                           previous_index};
+    const auto [next_index, previous_index] = GetPeerServerIndexes(member_index);
+    const std::array<size_t, kReplicaCount> member_indexes{member_index, next_index, previous_index};
     const Result<> result = co_await RequestConnections(survey_, member_indexes);
     co_return HasErrorCode(result, EIDRM) ? result : Result<>();
   }
@@ -408,7 +416,7 @@ class Standby {
 
   Result<> CheckRelease() {
     const size_t set_index = metadata_.member_index / kReplicaCount;
-    if (has_passed_barriers_ || !IsEnabled(SafetyRule::kReleaseNeedsBarriers)) {
+    if (has_passed_barriers_ || cluster_.map.IsSetRemoved(set_index) || !IsEnabled(SafetyRule::kReleaseNeedsBarriers)) {
       RETURN_IF_ERROR(CheckStoreIsErasable());
       CountBranch("retired member released");
       spdlog::info("set {} has three copies without this server, which erases its store and becomes a spare",
@@ -428,7 +436,7 @@ class Standby {
   Task<> DeleteOldStoresIfRedundant() {
     const auto is_complete = [this](size_t set_index) { return survey_.IsSetComplete(set_index); };
     if (has_deleted_old_stores_ ||
-        !std::ranges::all_of(std::views::iota(size_t{0}, cluster_.GetSetCount()), is_complete))
+        !std::ranges::all_of(survey_.ListSetsInService(), is_complete))
       co_return;
     has_deleted_old_stores_ = true;
     if (const Result<> result = co_await DeleteSetAsideStores(disk_); !result)
@@ -521,6 +529,7 @@ class Standby {
   ReplicaMetadata metadata_;
   const TimePoint start_time_ = scheduler_.GetTime();
   ClusterClient cluster_;
+  LayoutRecorder layout_recorder_{store_, cluster_};
   ClusterSurvey survey_{cluster_};
   ReplacementPolicy policy_{survey_, options_.timing};
   uint64_t required_capacity_bytes_ = 0;

@@ -1,0 +1,103 @@
+#include "server/node/layout_gossip.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/layout/rebalance_plan.h"
+
+namespace mendfs {
+
+LayoutGossip::LayoutGossip(HealContext& context)
+    : context_(context), recorder_(context.replica.store, cluster_) {}
+
+Task<> LayoutGossip::Run() {
+  ClusterClient& peers = context_.GetPeers().GetCluster();
+  tasks_.Spawn(ForwardChanges(cluster_, peers));
+  tasks_.Spawn(ForwardChanges(peers, cluster_));
+  tasks_.Spawn(SaveChanges());
+  // The configuration of an added server names its set.
+  while (cluster_.map.layout_version == 0 && cluster_.map.added_set_servers.empty())
+    co_await cluster_.map_changed.Wait();
+  tasks_.Spawn(PollRegister());
+  tasks_.Spawn(VisitServers());
+  tasks_.Spawn(ActivateOwnSet());
+}
+
+Task<Outcome<bool>> LayoutGossip::Merge(const MergeSlotMapRequest& request) {
+  const bool has_changed = cluster_.MergeSlotMapReply(request.map);
+  // An empty request only compares the versions in the headers.
+  if ((!request.map.encoded_layout.empty() || !request.map.locations.empty()) && !co_await recorder_.Save())
+    co_return tl::unexpected(Status::kBusy);
+  co_return has_changed;
+}
+
+Task<> LayoutGossip::ForwardChanges(ClusterClient& source, ClusterClient& destination) {
+  while (true) {
+    destination.MergeSlotMapReply(source.MakeSlotMapReply(destination.MakeSlotMapRequest()));
+    co_await source.map_changed.Wait();
+  }
+}
+
+// The slot map is a hint that changes with each move, so it is written at most once in an interval.
+Task<> LayoutGossip::SaveChanges() {
+  Scheduler& scheduler = context_.scheduler;
+  while (true) {
+    while (recorder_.IsSaved()) co_await cluster_.map_changed.Wait();
+    const bool is_saved = co_await recorder_.Save();
+    const TimePoint next_time = scheduler.GetTime() + cluster_.timing.reachability_interval;
+    while (scheduler.GetTime() < next_time && (!is_saved || recorder_.IsLayoutSaved()))
+      co_await cluster_.map_changed.Wait(next_time);
+  }
+}
+
+// Finds a change whose command has ended before the announcement. The members of the register's set do it.
+Task<> LayoutGossip::PollRegister() {
+  const Identity& identity = context_.replica.identity;
+  const Duration interval = cluster_.timing.reachability_interval;
+  while (true) {
+    const bool is_owner = cluster_.GetSetIndexOfKey(MakeLayoutKey()) == identity.GetSetIndex();
+    if (cluster_.map.layout_version == 0 || (is_owner && identity.IsVoting())) {
+      const Result<bool> has_changed = co_await RefreshLayout(context_.GetSession());
+      if (is_owner && has_changed.value_or(false)) co_await AnnounceLayout(cluster_, cluster_.map.encoded_layout);
+    }
+    co_await context_.scheduler.Sleep(interval + context_.scheduler.DrawDuration(interval));
+  }
+}
+
+// Sends the layout to a server that has not confirmed it. The header of the reply starts a fetch if that server
+// has a newer layout or slot map.
+Task<> LayoutGossip::VisitServers() {
+  Scheduler& scheduler = context_.scheduler;
+  const ClusterMap& map = cluster_.map;
+  const size_t own_index = context_.replica.identity.GetMetadata().server_index;
+  for (size_t index = scheduler.DrawRandom() % map.GetServerCount();; index = (index + 1) % map.GetServerCount()) {
+    if (index == own_index || map.IsServerRemoved(index)) continue;
+    confirmed_versions_.resize(map.GetServerCount());
+    const uint64_t version = map.layout_version;
+    SlotMapReply update;
+    if (confirmed_versions_[index] < version) update.encoded_layout = map.encoded_layout;
+    if (co_await SendSlotMap(cluster_, index, std::move(update))) confirmed_versions_[index] = version;
+    co_await scheduler.Sleep(cluster_.timing.reachability_interval);
+  }
+}
+
+// `set add` precedes the start of the servers, so only they can tell when their capacity is known.
+Task<> LayoutGossip::ActivateOwnSet() {
+  const Identity& identity = context_.replica.identity;
+  const auto is_joining = [&] {
+    return cluster_.map.GetLayout().GetSetState(identity.GetSetIndex()) == SetState::kJoining;
+  };
+  std::string logged_cause;
+  while (true) {
+    while (!is_joining()) co_await cluster_.map_changed.Wait();
+    // The first member usually does it alone.
+    co_await context_.scheduler.Sleep(cluster_.timing.survey_interval * (1 + 4 * identity.GetReplicaIndex()) / 4);
+    if (!is_joining() || !identity.IsVoting() || !identity.AreAllVoting()) continue;
+    const Result<> result = co_await ChangeLayoutAndPlan(context_.GetSession(), [](Layout&) { return Result<>(); });
+    if (result) continue;
+    if (const std::string cause = FormatError(result.error()); std::exchange(logged_cause, cause) != cause)
+      spdlog::warn("set {} gets no slots yet: {}", identity.GetSetIndex(), cause);
+    co_await context_.scheduler.Sleep(cluster_.timing.reachability_interval);
+  }
+}
+
+}  // namespace mendfs

@@ -1,0 +1,35 @@
+// Keeps a member's layout and slot map current and stored, and activates its set after `set add`. It sends
+// nothing in a cluster whose layout has never changed. See journal/layout-gossip.md.
+#pragma once
+
+#include <vector>
+
+#include "server/heal/heal_context.h"
+#include "server/node/stored_layout.h"
+
+namespace mendfs {
+
+class LayoutGossip {
+ public:
+  explicit LayoutGossip(HealContext& context);
+
+  Task<> Run();
+  // Replies once the map is durable.
+  Task<Outcome<bool>> Merge(const MergeSlotMapRequest& request);
+
+ private:
+  // Each ClusterClient of the server learns from its own replies.
+  Task<> ForwardChanges(ClusterClient& source, ClusterClient& destination);
+  Task<> SaveChanges();
+  Task<> PollRegister();
+  Task<> VisitServers();
+  Task<> ActivateOwnSet();
+
+  HealContext& context_;
+  ClusterClient& cluster_ = context_.GetSession().cluster;
+  LayoutRecorder recorder_;
+  std::vector<uint64_t> confirmed_versions_;  // Of the layout, by server index.
+  TaskScope tasks_;
+};
+
+}  // namespace mendfs
