@@ -101,15 +101,18 @@ bool IsPlanBalanced(std::span<const uint16_t> targets, std::span<const uint64_t>
   return true;
 }
 
-Result<> CheckDataFits(uint64_t data_bytes, std::span<const uint64_t> capacities, std::span<const uint64_t> usable_bytes) {
+Result<> CheckDataFits(uint64_t data_bytes, std::span<const uint64_t> capacities,
+                       std::span<const uint64_t> usable_bytes) {
   const std::vector<size_t> quotas = ComputeSlotQuotas(capacities);
   for (size_t set_index = 0; set_index < quotas.size(); ++set_index) {
-    const double share_bytes = static_cast<double>(data_bytes) * static_cast<double>(quotas[set_index]) / kSlotCount;
+    const double share_bytes =
+        static_cast<double>(data_bytes) * static_cast<double>(quotas[set_index]) / kSlotCount;
     if (share_bytes * 100 <= static_cast<double>(usable_bytes[set_index]) * kMaxDrainedFillPercent) continue;
-    return MakeError(ENOSPC,
-                     "the data would not fit: set {} would hold {:.0f} of the cluster's {} bytes, and a drain may "
-                     "fill only {}% of its {} usable bytes; add a set or delete files first",
-                     set_index, share_bytes, data_bytes, kMaxDrainedFillPercent, usable_bytes[set_index]);
+    return MakeError(
+        ENOSPC,
+        "the data would not fit: set {} would hold {:.0f} of the cluster's {} bytes, and a drain may "
+        "fill only {}% of its {} usable bytes; add a set or delete files first",
+        set_index, share_bytes, data_bytes, kMaxDrainedFillPercent, usable_bytes[set_index]);
   }
   return {};
 }

@@ -27,6 +27,7 @@ std::vector<uint16_t> PlanTargetSets(std::span<const uint16_t> owners, std::span
 bool IsPlanBalanced(std::span<const uint16_t> targets, std::span<const uint64_t> capacities);
 
 // Fails with ENOSPC if some set's share of `data_bytes` exceeds kMaxDrainedFillPercent of its `usable_bytes`.
-Result<> CheckDataFits(uint64_t data_bytes, std::span<const uint64_t> capacities, std::span<const uint64_t> usable_bytes);
+Result<> CheckDataFits(uint64_t data_bytes, std::span<const uint64_t> capacities,
+                       std::span<const uint64_t> usable_bytes);
 
 }  // namespace mendfs

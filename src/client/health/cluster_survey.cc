@@ -19,7 +19,8 @@ std::set<ClusterSurvey::ServerAddress> ClusterSurvey::ListAddresses(std::optiona
   const ClusterMap& map = cluster_.map;
   std::set<ServerAddress> addresses;
   for (size_t index = 0; index < GetMemberCount(); ++index) {
-    if (set_index.value_or(index / kReplicaCount) == index / kReplicaCount && !map.IsSetRemoved(index / kReplicaCount))
+    if (set_index.value_or(index / kReplicaCount) == index / kReplicaCount &&
+        !map.IsSetRemoved(index / kReplicaCount))
       addresses.emplace(GetMember(index).server_index, GetMember(index).GetAddress(map));
   }
   for (size_t index = 0; !set_index && index < map.GetServerCount(); ++index) {
@@ -63,7 +64,8 @@ Task<> ClusterSurvey::AskServer(Server& server) {
 
 bool ClusterSurvey::IsSetInService(size_t set_index) const {
   return !cluster_.map.IsSetRemoved(set_index) &&
-         (cluster_.map.GetLayout().GetSetState(set_index) != SetState::kJoining || CountVoters(set_index) > 0);
+         (cluster_.map.GetLayout().GetSetState(set_index) != SetState::kJoining ||
+          CountVoters(set_index) > 0);
 }
 
 std::vector<size_t> ClusterSurvey::ListSetsInService() const {

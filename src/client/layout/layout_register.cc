@@ -19,7 +19,8 @@ Result<bool> MergeLayoutValue(ClusterClient& cluster, const Value& value) {
 }
 
 // Returns the next version of the layout of `map`, or an empty string if `change` leaves it as it is.
-Result<std::string> EncodeChangedLayout(const ClusterMap& map, const std::function<Result<>(Layout&)>& change) {
+Result<std::string> EncodeChangedLayout(const ClusterMap& map,
+                                        const std::function<Result<>(Layout&)>& change) {
   Layout layout = map.GetLayout();
   RETURN_IF_ERROR(change(layout));
   if (EncodeLayout(layout) == EncodeLayout(map.GetLayout())) return std::string();
@@ -29,8 +30,8 @@ Result<std::string> EncodeChangedLayout(const ClusterMap& map, const std::functi
   return bytes;
 }
 
-// Servers poll the register only once they have a layout, so an empty one precedes the first change. Otherwise
-// nobody would notice a change whose command has ended before the announcement.
+// Servers poll the register only once they have a layout, so an empty one precedes the first change.
+// Otherwise nobody would notice a change whose command has ended before the announcement.
 Task<Result<>> StartLayoutPolling(ClusterClient& cluster) {
   const std::string encoded_layout = EncodeLayout({.version = 1});
   if (co_await AnnounceLayout(cluster, encoded_layout) < kQuorumSize)
@@ -83,12 +84,15 @@ Task<Result<>> ChangeLayout(Session& session, std::function<Result<>(Layout&)> c
   if (encoded_layout.empty()) co_return {};
   if (cluster.map.layout_version == 0) CO_RETURN_IF_ERROR(co_await StartLayoutPolling(cluster));
   // After `server recover` the register may be older than the servers' copies, so the newer one is the base.
-  CO_RETURN_IF_ERROR(co_await session.proposer.Update(MakeLayoutKey(), [&](Proposal& proposal) -> Result<> {
-    RETURN_IF_ERROR(MergeLayoutValue(cluster, proposal.GetValue()));
-    ASSIGN_OR_RETURN(encoded_layout, EncodeChangedLayout(cluster.map, change));
-    if (!encoded_layout.empty()) proposal.Modify().GetOrCreate<EncodedLayout>().bytes = encoded_layout;
-    return {};
-  }, UpdateMode::kAlone));
+  CO_RETURN_IF_ERROR(co_await session.proposer.Update(
+      MakeLayoutKey(),
+      [&](Proposal& proposal) -> Result<> {
+        RETURN_IF_ERROR(MergeLayoutValue(cluster, proposal.GetValue()));
+        ASSIGN_OR_RETURN(encoded_layout, EncodeChangedLayout(cluster.map, change));
+        if (!encoded_layout.empty()) proposal.Modify().GetOrCreate<EncodedLayout>().bytes = encoded_layout;
+        return {};
+      },
+      UpdateMode::kAlone));
   cluster.MergeLayout(encoded_layout);
   co_await AnnounceLayout(cluster, cluster.map.encoded_layout);
   co_return {};

@@ -44,8 +44,9 @@ Task<Result<SetCapacities>> MeasureSets(ClusterClient& cluster, std::span<const 
   co_return capacities;
 }
 
-// Returns the weight of each set in the plan, and activates the joining sets that have been measured. The other
-// joining sets count like the largest of those, so that sets which start in turn cause no slot to move twice.
+// Returns the weight of each set in the plan, and activates the joining sets that have been measured. The
+// other joining sets count like the largest of those, so that sets which start in turn cause no slot to move
+// twice.
 std::vector<uint64_t> WeighSets(const SetCapacities& capacities, Layout& layout) {
   std::vector<uint64_t> weights(capacities.size());
   uint64_t assumed_bytes = 0;
@@ -79,7 +80,8 @@ Result<> CheckDrainFits(const SetCapacities& capacities, const Layout& layout) {
 
 bool StartsDrain(const Layout& previous, const Layout& layout) {
   for (size_t set_index = 0; set_index < layout.set_states.size(); ++set_index) {
-    if (layout.GetSetState(set_index) == SetState::kDraining && previous.GetSetState(set_index) != SetState::kDraining)
+    if (layout.GetSetState(set_index) == SetState::kDraining &&
+        previous.GetSetState(set_index) != SetState::kDraining)
       return true;
   }
   return false;
@@ -90,14 +92,16 @@ Result<> UpdateTargets(const ClusterMap& map, std::span<const uint16_t> owners, 
   capacities.resize(map.GetSetCount());
   for (size_t set_index = 0; set_index < capacities.size(); ++set_index) {
     if (!capacities[set_index] && layout.GetSetState(set_index) == SetState::kActive)
-      return MakeError(EAGAIN, "the capacity of set {} is unknown; try again once its servers vote", set_index);
+      return MakeError(EAGAIN, "the capacity of set {} is unknown; try again once its servers vote",
+                       set_index);
   }
   const std::vector<uint64_t> weights = WeighSets(capacities, layout);
   if (std::ranges::max(weights) == 0)
     return MakeError(ENOSPC, "no set would be left to hold the data; add a set and start its servers first");
   if (StartsDrain(map.GetLayout(), layout)) RETURN_IF_ERROR(CheckDrainFits(capacities, layout));
   std::vector<uint16_t> targets(kSlotCount);
-  for (Slot slot = 0; slot < kSlotCount; ++slot) targets[slot] = static_cast<uint16_t>(layout.GetTargetSet(map, slot));
+  for (Slot slot = 0; slot < kSlotCount; ++slot)
+    targets[slot] = static_cast<uint16_t>(layout.GetTargetSet(map, slot));
   // A new plan would cancel the moves in progress.
   if (!IsPlanBalanced(targets, weights)) layout.target_sets = PlanTargetSets(owners, weights);
   return {};
@@ -110,7 +114,8 @@ Task<Result<>> ChangeLayoutAndPlan(Session& session, std::function<Result<>(Layo
   CO_RETURN_IF_ERROR(co_await RefreshLayout(session));
   co_await RefreshSlotMap(cluster);
   std::vector<uint16_t> owners(kSlotCount);
-  for (Slot slot = 0; slot < kSlotCount; ++slot) owners[slot] = static_cast<uint16_t>(cluster.GetSetIndexOfSlot(slot));
+  for (Slot slot = 0; slot < kSlotCount; ++slot)
+    owners[slot] = static_cast<uint16_t>(cluster.GetSetIndexOfSlot(slot));
   CO_ASSIGN_OR_RETURN(const SetCapacities capacities, co_await MeasureSets(cluster, owners));
   co_return co_await ChangeLayout(session, [&](Layout& layout) -> Result<> {
     RETURN_IF_ERROR(change(layout));

@@ -183,7 +183,7 @@ Task<Outcome<SlotMapReply>> Server::Handle(const Caller& /*caller*/, const GetSl
 }
 
 Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const MergeSlotMapRequest& request) {
-  co_return heal_context_.GetSession().cluster.MergeSlotMapReply(request.map);
+  return layout_gossip_.GetRecorder().Merge(request.map);
 }
 
 Task<Outcome<std::string>> Server::Handle(const Caller& /*caller*/, const ProbeRequest& request) {

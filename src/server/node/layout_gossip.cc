@@ -22,14 +22,6 @@ Task<> LayoutGossip::Run() {
   tasks_.Spawn(ActivateOwnSet());
 }
 
-Task<Outcome<bool>> LayoutGossip::Merge(const MergeSlotMapRequest& request) {
-  const bool has_changed = cluster_.MergeSlotMapReply(request.map);
-  // An empty request only compares the versions in the headers.
-  if ((!request.map.encoded_layout.empty() || !request.map.locations.empty()) && !co_await recorder_.Save())
-    co_return tl::unexpected(Status::kBusy);
-  co_return has_changed;
-}
-
 Task<> LayoutGossip::ForwardChanges(ClusterClient& source, ClusterClient& destination) {
   while (true) {
     destination.MergeSlotMapReply(source.MakeSlotMapReply(destination.MakeSlotMapRequest()));
@@ -57,19 +49,21 @@ Task<> LayoutGossip::PollRegister() {
     const bool is_owner = cluster_.GetSetIndexOfKey(MakeLayoutKey()) == identity.GetSetIndex();
     if (cluster_.map.layout_version == 0 || (is_owner && identity.IsVoting())) {
       const Result<bool> has_changed = co_await RefreshLayout(context_.GetSession());
-      if (is_owner && has_changed.value_or(false)) co_await AnnounceLayout(cluster_, cluster_.map.encoded_layout);
+      if (is_owner && has_changed.value_or(false))
+        co_await AnnounceLayout(cluster_, cluster_.map.encoded_layout);
     }
     co_await context_.scheduler.Sleep(interval + context_.scheduler.DrawDuration(interval));
   }
 }
 
-// Sends the layout to a server that has not confirmed it. The header of the reply starts a fetch if that server
-// has a newer layout or slot map.
+// Sends the layout to a server that has not confirmed it. The header of the reply starts a fetch if that
+// server has a newer layout or slot map.
 Task<> LayoutGossip::VisitServers() {
   Scheduler& scheduler = context_.scheduler;
   const ClusterMap& map = cluster_.map;
   const size_t own_index = context_.replica.identity.GetMetadata().server_index;
-  for (size_t index = scheduler.DrawRandom() % map.GetServerCount();; index = (index + 1) % map.GetServerCount()) {
+  for (size_t index = scheduler.DrawRandom() % map.GetServerCount();;
+       index = (index + 1) % map.GetServerCount()) {
     if (index == own_index || map.IsServerRemoved(index)) continue;
     confirmed_versions_.resize(map.GetServerCount());
     const uint64_t version = map.layout_version;
@@ -90,9 +84,11 @@ Task<> LayoutGossip::ActivateOwnSet() {
   while (true) {
     while (!is_joining()) co_await cluster_.map_changed.Wait();
     // The first member usually does it alone.
-    co_await context_.scheduler.Sleep(cluster_.timing.survey_interval * (1 + 4 * identity.GetReplicaIndex()) / 4);
+    co_await context_.scheduler.Sleep(cluster_.timing.survey_interval * (1 + 4 * identity.GetReplicaIndex()) /
+                                      4);
     if (!is_joining() || !identity.IsVoting() || !identity.AreAllVoting()) continue;
-    const Result<> result = co_await ChangeLayoutAndPlan(context_.GetSession(), [](Layout&) { return Result<>(); });
+    const Result<> result =
+        co_await ChangeLayoutAndPlan(context_.GetSession(), [](Layout&) { return Result<>(); });
     if (result) continue;
     if (const std::string cause = FormatError(result.error()); std::exchange(logged_cause, cause) != cause)
       spdlog::warn("set {} gets no slots yet: {}", identity.GetSetIndex(), cause);

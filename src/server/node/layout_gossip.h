@@ -14,8 +14,7 @@ class LayoutGossip {
   explicit LayoutGossip(HealContext& context);
 
   Task<> Run();
-  // Replies once the map is durable.
-  Task<Outcome<bool>> Merge(const MergeSlotMapRequest& request);
+  LayoutRecorder& GetRecorder() { return recorder_; }
 
  private:
   // Each ClusterClient of the server learns from its own replies.

@@ -84,9 +84,13 @@ class StoreService {
   Result<> ApplyStoredLayout(const ReplicaMetadata& metadata) {
     ClusterMap& map = options_.cluster_map;
     RETURN_IF_ERROR(ApplyLayout(map, LoadStoredLayout(*store_).encoded_layout));
-    const size_t member_index = std::max(metadata.member_index, metadata.claim ? metadata.claim->member_index : 0);
+    const size_t member_index =
+        std::max(metadata.member_index, metadata.claim ? metadata.claim->member_index : 0);
     if (member_index < map.GetMemberCount()) return {};
-    return MakeError(EINVAL, "the directory belongs to set {}, which the configuration lacks; copy the file that `mendfs set add` has written", member_index / kReplicaCount);
+    return MakeError(EINVAL,
+                     "the directory belongs to set {}, which the configuration lacks; copy the file that "
+                     "`mendfs set add` has written",
+                     member_index / kReplicaCount);
   }
 
   Task<Result<ReplicaMetadata>> Open() {

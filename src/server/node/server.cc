@@ -68,6 +68,7 @@ Result<> Server::Start(Network& network, const std::string& listen_address, cons
   tasks_.Spawn(MonitorDisk(replica_));
   tasks_.Spawn(AnnounceMoves(heal_context_, peer_monitor_, abandoned_addresses_));
   tasks_.Spawn(LogServerIncidents(heal_context_, peer_monitor_, incidents_, health_sampler_));
+  tasks_.Spawn(layout_gossip_.Run());
   tasks_.Spawn(EvictExpiredState());
   tasks_.Spawn(reachability_.EvictPeriodically());
   tasks_.Spawn(RunHealers());

@@ -21,6 +21,7 @@
 #include "server/node/abandoned_addresses.h"
 #include "server/node/channel_table.h"
 #include "server/node/health_sampler.h"
+#include "server/node/layout_gossip.h"
 #include "server/node/node.h"
 #include "server/node/reachability_table.h"
 #include "server/node/request_queue.h"
@@ -146,6 +147,7 @@ class Server {
   LockTable locks_;
   Acceptor acceptor_;
   HealContext heal_context_;
+  LayoutGossip layout_gossip_{heal_context_};
   PeerMonitor peer_monitor_;
   HealthSampler health_sampler_{replica_, peer_monitor_};
   LogVerifier log_verifier_;

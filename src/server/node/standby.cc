@@ -416,7 +416,8 @@ class Standby {
 
   Result<> CheckRelease() {
     const size_t set_index = metadata_.member_index / kReplicaCount;
-    if (has_passed_barriers_ || cluster_.map.IsSetRemoved(set_index) || !IsEnabled(SafetyRule::kReleaseNeedsBarriers)) {
+    if (has_passed_barriers_ || cluster_.map.IsSetRemoved(set_index) ||
+        !IsEnabled(SafetyRule::kReleaseNeedsBarriers)) {
       RETURN_IF_ERROR(CheckStoreIsErasable());
       CountBranch("retired member released");
       spdlog::info("set {} has three copies without this server, which erases its store and becomes a spare",
@@ -435,9 +436,7 @@ class Standby {
   // An unusable store may have belonged to any set.
   Task<> DeleteOldStoresIfRedundant() {
     const auto is_complete = [this](size_t set_index) { return survey_.IsSetComplete(set_index); };
-    if (has_deleted_old_stores_ ||
-        !std::ranges::all_of(survey_.ListSetsInService(), is_complete))
-      co_return;
+    if (has_deleted_old_stores_ || !std::ranges::all_of(survey_.ListSetsInService(), is_complete)) co_return;
     has_deleted_old_stores_ = true;
     if (const Result<> result = co_await DeleteSetAsideStores(disk_); !result)
       spdlog::warn("cannot delete the store that was set aside: {}", FormatError(result.error()));
@@ -497,7 +496,10 @@ class Standby {
 
   Task<> Serve(Caller caller, Request request) {
     const auto reply = [&]<typename Reply>(const Outcome<Reply>& outcome) {
-      rpc_server_.SendReply(caller, {}, outcome);
+      ReplyHeader header;
+      header.extension.layout_version = cluster_.map.layout_version;
+      header.extension.slot_map_version = cluster_.GetSlotMap().GetVersion();
+      rpc_server_.SendReply(caller, std::move(header), outcome);
     };
     const auto refuse = [&](Status status) { reply(Outcome<EmptyReply>(tl::unexpected(status))); };
     const auto* read = std::get_if<ReadBlobsRequest>(&request);
@@ -509,6 +511,10 @@ class Standby {
       refuse(Status::kBusy);
     } else if (std::holds_alternative<StatusRequest>(request)) {
       reply(Outcome<ServerStatus>(GetStatus()));
+    } else if (const auto* known = std::get_if<GetSlotMapRequest>(&request)) {
+      reply(Outcome<SlotMapReply>(cluster_.MakeSlotMapReply(*known)));
+    } else if (const auto* merge = std::get_if<MergeSlotMapRequest>(&request)) {
+      reply(co_await layout_recorder_.Merge(merge->map));
     } else if (const auto* claim = std::get_if<ClaimMemberRequest>(&request)) {
       const Result<> result = co_await HandleClaim(*claim);
       reply(Outcome<std::string>(result ? "" : result.error().message));

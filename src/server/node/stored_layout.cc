@@ -19,8 +19,8 @@ inline constexpr auto kFields<LayoutRow> =
 
 SlotMapReply LoadStoredLayout(Store& store) {
   // Gossip restores a copy that is unreadable.
-  LayoutRow row =
-      DecodeTagged<LayoutRow>(store.Get(Table::kMetadata, kStoredLayoutKey).value_or("")).value_or(LayoutRow());
+  LayoutRow row = DecodeTagged<LayoutRow>(store.Get(Table::kMetadata, kStoredLayoutKey).value_or(""))
+                      .value_or(LayoutRow());
   return {std::move(row.encoded_layout), std::move(row.locations)};
 }
 
@@ -29,6 +29,14 @@ LayoutRecorder::LayoutRecorder(Store& store, ClusterClient& cluster) : store_(st
   cluster.MergeSlotMapReply(stored);
   if (stored.encoded_layout == cluster.map.encoded_layout) layout_version_ = cluster.map.layout_version;
   for (const SlotLocation& location : stored.locations) slot_map_version_ += location.move_id;
+}
+
+Task<Outcome<bool>> LayoutRecorder::Merge(const SlotMapReply& map) {
+  const bool has_changed = cluster_.MergeSlotMapReply(map);
+  // An empty request only compares the versions in the headers.
+  if ((!map.encoded_layout.empty() || !map.locations.empty()) && !co_await Save())
+    co_return tl::unexpected(Status::kBusy);
+  co_return has_changed;
 }
 
 Task<bool> LayoutRecorder::Save() {

@@ -23,6 +23,8 @@ class LayoutRecorder {
   bool IsSaved() const { return IsLayoutSaved() && cluster_.GetSlotMap().GetVersion() == slot_map_version_; }
   // Makes what the ClusterClient has now durable. Returns false if the store has no space for it.
   Task<bool> Save();
+  // Handles a MergeSlotMapRequest.
+  Task<Outcome<bool>> Merge(const SlotMapReply& map);
 
  private:
   Store& store_;
