@@ -18,7 +18,7 @@ constexpr int kFlapCount = 5;
 
 FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
                              SimulatedClient& administrator, const Scenario& scenario, Workload& workload,
-                             const History& history, Signal& trigger, Signal& takeover)
+                             const History& history, Signal& trigger, Signal& takeover, MoveWorkload* moves)
     : simulation_(simulation),
       random_(simulation.GetRandom()),
       cluster_(cluster),
@@ -28,7 +28,8 @@ FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
       history_(history),
       trigger_(trigger),
       takeover_(takeover),
-      sets_(scenario.cluster.set_count),
+      moves_(moves),
+      sets_(scenario.cluster.set_count + scenario.cluster.added_set_count),
       capacities_(cluster.servers.size(), scenario.cluster.disk.capacity_bytes),
       active_faults_(administrator.host) {}
 
@@ -126,6 +127,9 @@ Task<> FaultInjector::Run() {
     if (simulation_.GetTrueTime() > kMaxInjectionTime) continue;
     co_await active_faults_.WaitUntilBelow(
         scenario_.workload.focus == Focus::kOneFile ? 1 : kMaxActiveFaultCount);
+    if (scenario_.moves.focuses_faults &&
+        (co_await InjectFaultAtMoveStep(weights) || random_.DrawChance(0.7)))
+      continue;
     if (random_.DrawChance(0.5)) {
       co_await trigger_.Wait(host.GetTime() + scenario_.workload.max_pause);
       co_await host.Sleep(random_.DrawDuration(10us, 3ms));
@@ -138,7 +142,7 @@ Task<> FaultInjector::Run() {
                               scenario_.fault_level == FaultLevel::kUnrestricted && random_.DrawChance(0.15);
     const FaultType* type = is_outage ? &kOutage : &kFailedAppend;
     if (!is_outage && !fails_append) type = &GetFaultTypes()[random_.DrawWeightedIndex(weights)];
-    active_faults_.Spawn(InjectFault(*type, random_.DrawBelow(cluster_.servers.size())));
+    active_faults_.Spawn(InjectFault(*type, DrawServerIndex()));
   }
   co_await active_faults_.WaitUntilBelow(1);
   co_await unequal_disks.WaitForAll();
@@ -164,6 +168,8 @@ std::optional<Duration> FaultInjector::GetSilenceAfter(Fault fault) const {
                                      &FaultInjector::DamageIndex,
                                      &FaultInjector::FailReads,
                                      &FaultInjector::RebootServer,
+                                     &FaultInjector::RestartServer,
+                                     &FaultInjector::FreezeServerUntilMoveStep,
                                      &FaultInjector::RestartContainer,
                                      &FaultInjector::CutPowerAndSkipServer};
   // The latter records its own period.

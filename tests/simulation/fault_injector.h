@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/task_group.h"
+#include "simulation/move_workload.h"
 #include "simulation/scenario.h"
 #include "simulation/workload.h"
 #include "support/simulated_cluster.h"
@@ -18,10 +19,10 @@ namespace mendfs {
 class FaultInjector {
  public:
   // Runs on the host of `administrator`. Half of the faults are injected shortly after `trigger` is notified.
-  // `takeover` is notified at each kTakeoverBranch.
+  // `takeover` is notified at each kTakeoverBranch. `moves` is null in a run without moves.
   FaultInjector(Simulation& simulation, SimulatedCluster& cluster, SimulatedClient& administrator,
                 const Scenario& scenario, Workload& workload, const History& history, Signal& trigger,
-                Signal& takeover);
+                Signal& takeover, MoveWorkload* moves);
 
   // Returns when the workload has finished and all faults have ended.
   Task<> Run();
@@ -58,6 +59,10 @@ class FaultInjector {
   // Empty if clients keep reaching the servers that are up. Otherwise how long its delays outlast the fault.
   std::optional<Duration> GetSilenceAfter(Fault fault) const;
   Task<> InjectFault(const FaultType& type, size_t server_index);
+  // Returns false if it has injected no fault.
+  Task<bool> InjectFaultAtMoveStep(const std::vector<uint32_t>& weights);
+  // Omits the servers of the sets that are not added yet, or removed.
+  size_t DrawServerIndex();
   Task<> UseUnequalDisks();
   Waiter WaitForFaultDuration();
   std::vector<Link> BlockLinks(const std::vector<SimulatedHost*>& sources,
@@ -112,8 +117,13 @@ class FaultInjector {
   Task<> WaitForCatchUpProgress(size_t source_index, size_t server_index);
   Task<> StopBeyondHistoryLifetime(size_t server_index);
   Task<> IsolateServersBeyondAllTimers(size_t server_index);
-  // Not one of GetFaultTypes.
+  // The next six are not among GetFaultTypes.
   Task<> TakeQuorumAway(size_t server_index);
+  Task<> FreezeClientAcrossMoves(size_t server_index);
+  Task<> HideServerFromClients(size_t server_index);
+  Task<> HideServerFromServers(size_t server_index);
+  Task<> RestartServer(size_t server_index);
+  Task<> FreezeServerUntilMoveStep(size_t server_index);
   Task<> ReplaceMachine(size_t server_index);
   Task<> KillDisk(size_t server_index);
   Task<> ReplaceLiveServer(size_t server_index);
@@ -139,6 +149,7 @@ class FaultInjector {
   const History& history_;
   Signal& trigger_;
   Signal& takeover_;
+  MoveWorkload* moves_;
   std::vector<SetState> sets_;
   std::vector<uint64_t> capacities_;  // By server, in bytes.
   bool has_damaged_disk_ = false;

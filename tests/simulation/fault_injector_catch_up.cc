@@ -23,7 +23,8 @@ Task<> FaultInjector::WaitForCatchUpProgress(size_t source_index, size_t server_
 // The server misses some changes. Then either no peer reaches it, although clients do, or it gets only the
 // newest rows of one peer's log. That lasts until the tombstones are old enough to drop.
 Task<> FaultInjector::InterruptCatchUp(size_t server_index) {
-  const bool is_spare = server_index / kReplicaCount >= scenario_.cluster.set_count;
+  const bool is_spare =
+      scenario_.cluster.spare_count > 0 && server_index / kReplicaCount >= scenario_.cluster.set_count;
   if (is_spare || std::exchange(is_catch_up_interrupted_, true)) co_return;
   SimulatedHost& host = administrator_.host;
   const Duration lifetime = scenario_.cluster.timing.history_lifetime;

@@ -35,7 +35,7 @@ Task<> FaultInjector::RedirectAddress(size_t server_index) {
 Task<> FaultInjector::MisconfigureClient(size_t server_index) {
   auto& clients = workload_.GetClients();
   Workload::Client& client = clients[random_.DrawBelow(clients.size())];
-  ClusterMap map = administrator_.GetSession().cluster.map;
+  ClusterMap map = cluster_.GetInitialMap();
   auto& sets = map.set_addresses;
   auto& addresses = sets[server_index / kReplicaCount % sets.size()];
   std::string& address = addresses[server_index % kReplicaCount];

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/directory/read_shards.h"
+#include "simulation/slot_moves.h"
 #include "tools/admin/fsck.h"
 #include "tools/admin/server_statuses.h"
 #include "tools/admin/wait_for_heal.h"
@@ -128,6 +129,7 @@ Task<Result<>> WaitUntilIdle(Session& session) {
 
 Task<Result<>> CheckReplicas(Session& session) {
   CO_RETURN_IF_ERROR(co_await WaitUntilIdle(session));
+  if (session.cluster.map.layout_version > 0) CO_RETURN_IF_ERROR(co_await CheckSlotOwnership(session));
   CO_ASSIGN_OR_RETURN(const FsckReport report, co_await CheckConsistency(session));
   if (report.orphan_count + report.tombstone_count == 0) co_return {};
   co_return MakeError(EAGAIN, "{} orphans and {} tombstones remain", report.orphan_count,
@@ -163,6 +165,7 @@ Task<Result<FsckReport>> CheckConsistency(Session& session) {
 }
 
 Task<Result<>> RunFinalCheck(Session& session, Recorder& recorder) {
+  if (session.cluster.map.layout_version > 0) CO_RETURN_IF_ERROR(co_await WaitForMoves(session));
   Result<> result = co_await CheckReplicasAfterRebuilds(session);
   if (HasErrorCode(result, EAGAIN)) {
     // A client may have been about to settle a change. After this delay, each one has begun to.

@@ -11,8 +11,9 @@ namespace mendfs {
 // Runs fsck, and fails with EUCLEAN and its first problem if there is one.
 Task<Result<FsckReport>> CheckConsistency(Session& session);
 
-// Waits for the heal and until every work table is empty, runs fsck, and reads the whole tree into the
-// history. Fails with EAGAIN if the cluster does not recover, and with EUCLEAN if it is inconsistent.
+// Waits for all moves, for the heal and until every work table is empty, runs fsck, and reads the whole tree
+// into the history. Fails with EAGAIN if the cluster does not recover, and with EUCLEAN if it is
+// inconsistent.
 Task<Result<>> RunFinalCheck(Session& session, Recorder& recorder);
 
 }  // namespace mendfs

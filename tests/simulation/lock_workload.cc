@@ -7,6 +7,7 @@
 #include "client/inodes.h"
 #include "client/operations.h"
 #include "simulation/fault_injector.h"
+#include "simulation/slot_moves.h"
 #include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
@@ -21,8 +22,8 @@ constexpr size_t kStepsPerSection = 3;
 // As in production. A shorter timeout may end before a client has replaced a dead connection.
 constexpr int kMinRoundsPerTimeout = 5;
 
-Scenario DrawLockScenario(Random& random, std::optional<FaultLevel> fault_level) {
-  Scenario scenario = DrawScenario(random, fault_level);
+Scenario DrawLockScenario(Random& random, const RunOptions& options) {
+  Scenario scenario = DrawScenario(random, options.fault_level, options.moves_slots);
   const Duration min_timeout = scenario.fault_level == FaultLevel::kNone ? 1s : 30ms;
   Timing& timing = scenario.cluster.timing;
   timing.file_lock_timeout = random.DrawDuration(min_timeout, 10 * min_timeout);
@@ -41,7 +42,7 @@ class LockRun final : public TestHooks {
         fencing_(fencing),
         simulation_(seed, options.is_tracing),
         random_(simulation_.GetRandom()),
-        scenario_(DrawLockScenario(random_, options.fault_level)),
+        scenario_(DrawLockScenario(random_, options)),
         timeout_(scenario_.cluster.timing.file_lock_timeout),
         cluster_(simulation_, scenario_.cluster),
         administrator_(cluster_.AddClient("admin", Role::kAdmin)) {
@@ -49,6 +50,7 @@ class LockRun final : public TestHooks {
       clients_.push_back(&cluster_.AddClient(fmt::format("l{}", index)));
     }
     max_separate_holder_count = 1 + random_.DrawBelow(3);
+    if (options.moves_slots) moves_.emplace(simulation_, cluster_, administrator_, scenario_);
     test_hooks = this;
   }
 
@@ -62,6 +64,7 @@ class LockRun final : public TestHooks {
   void CountBranch(std::string_view name) override {
     simulation_.Trace("BRANCH {}", name);
     ++event_counts_[std::string(name)];
+    if (moves_) moves_->ObserveBranch(name);
   }
 
   RunReport Execute() {
@@ -90,11 +93,13 @@ class LockRun final : public TestHooks {
     silences_ = &workload.GetSilences();
     for (SimulatedClient* client : clients_) StartClient(*client);
     FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder.GetHistory(),
-                           trigger, /*takeover=*/trigger);
+                           trigger, /*takeover=*/trigger, moves_ ? &*moves_ : nullptr);
     TaskGroup faults(administrator_.host);
+    if (moves_) faults.Spawn(moves_->Run(workload, recorder.GetHistory(), GetSlot(MakeInodeKey(file_id_))));
     faults.Spawn(injector.Run());
     co_await InjectClientFaults();
-    co_await faults.WaitUntilBelow(1);
+    CO_RETURN_IF_ERROR(co_await faults.Join());
+    if (moves_) CO_RETURN_IF_ERROR(co_await WaitForMoves(session));
     CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
     co_await administrator_.host.Sleep(2 * scenario_.cluster.timing.GetSilenceLimit() +
                                        scenario_.cluster.timing.operation_timeout * 4);
@@ -246,6 +251,7 @@ class LockRun final : public TestHooks {
   double equal_lock_probability_ = random_.DrawOneOf({0.0, 0.3, 0.7});
   SimulatedCluster cluster_;
   SimulatedClient& administrator_;
+  std::optional<MoveWorkload> moves_;
   std::vector<SimulatedClient*> clients_;
   SilenceLog* silences_ = nullptr;  // During RunPhases.
   FileId file_id_ = 0;

@@ -16,6 +16,7 @@ Task<Result<>> CheckRedundancy(Session& session, FileId file_id, bool waits_for_
   if (inode == nullptr) co_return {};
   const Result<Extents> extents = co_await LoadExtents(session, key, inode->extent_map, {});
   if (!extents || extents->empty()) co_return {};
+  const MoveId move_id = session.cluster.GetSlotMap().GetLocation(GetSlot(key)).move_id;
   if (waits_for_heal) CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
 
   ReadBlobsRequest request{.key = key, .is_repair = true};
@@ -26,6 +27,7 @@ Task<Result<>> CheckRedundancy(Session& session, FileId file_id, bool waits_for_
   const auto have_all_answered = [&] { return call.CountStatus(Status::kOk) == kReplicaCount; };
   if (!co_await call.Gather({.initial_count = kReplicaCount}, have_all_answered)) co_return {};
   const Result<SnapshotPointer> after = co_await session.reader.Read(key);
+  if (session.cluster.GetSlotMap().GetLocation(GetSlot(key)).move_id != move_id) co_return {};
   if (!after || !(*after)->value.HasContent() ||
       Encode((*after)->value.FindInode()->extent_map) != Encode(inode->extent_map)) {
     co_return {};

@@ -8,7 +8,7 @@
 namespace mendfs {
 
 // Fails with EUCLEAN if a blob of the file is on fewer than two replicas or, with `waits_for_heal`, on fewer
-// than three after WaitForHeal. Passes if the file changes meanwhile or a replica does not answer.
+// than three after WaitForHeal. Passes if the file changes or moves meanwhile or a replica does not answer.
 // The result is meaningful only if no disk has been damaged.
 Task<Result<>> CheckRedundancy(Session& session, FileId file_id, bool waits_for_heal);
 

@@ -30,12 +30,13 @@ class Run final : public TestHooks {
   Run(uint64_t seed, const RunOptions& options)
       : options_(options),
         simulation_(seed, options.is_tracing),
-        scenario_(DrawScenario(simulation_.GetRandom(), options.fault_level)),
+        scenario_(DrawScenario(simulation_.GetRandom(), options.fault_level, options.moves_slots)),
         cluster_(simulation_, MakeClusterOptions(scenario_.cluster, options)),
         administrator_(cluster_.AddClient("admin", Role::kAdmin)),
         fault_trigger_(administrator_.host),
         takeover_(administrator_.host),
         recorder_(simulation_, simulation_.GetRandom().DrawBelow(2)) {
+    if (options.moves_slots) moves_.emplace(simulation_, cluster_, administrator_, scenario_);
     cluster_.fabric.format_message = MessageFormatter();
     if (scenario_.spare_use != SpareUse::kNone) {
       cluster_.fabric.observe_request = [this](const Buffer& message) {
@@ -65,6 +66,7 @@ class Run final : public TestHooks {
     simulation_.Trace("BRANCH {}", name);
     ++event_counts_[std::string(name)];
     fault_trigger_.NotifyAll();
+    if (moves_) moves_->ObserveBranch(name);
     if (name == kTakeoverBranch) takeover_.NotifyAll();
     if (name == kAbandonedStampBranch)
       restamp_index_ = std::min(restamp_index_, recorder_.GetNextEventIndex());
@@ -127,7 +129,9 @@ class Run final : public TestHooks {
   Task<> RunPhases(Result<>& verdict) {
     Workload workload(simulation_, cluster_, scenario_, recorder_, fault_trigger_);
     FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder_.GetHistory(),
-                           fault_trigger_, takeover_);
+                           fault_trigger_, takeover_, moves_ ? &*moves_ : nullptr);
+    TaskGroup moves(administrator_.host);
+    if (moves_) moves.Spawn(moves_->Run(workload, recorder_.GetHistory()));
     TaskGroup online_check(administrator_.host);
     if (scenario_.fault_level == FaultLevel::kNone) online_check.Spawn(CheckConsistencyUnderLoad());
     TaskScope monitor;
@@ -149,6 +153,7 @@ class Run final : public TestHooks {
 
     simulation_.Trace("FINAL CHECK");
     verdict = workload.GetAvailability();
+    if (verdict) verdict = co_await moves.Join();
     if (verdict) verdict = co_await online_check.Join();
     if (verdict) verdict = redundancy_;
     if (upgrade) co_await upgrade->WaitForFinalization();
@@ -168,6 +173,7 @@ class Run final : public TestHooks {
   Signal fault_trigger_;
   Signal takeover_;
   Recorder recorder_;
+  std::optional<MoveWorkload> moves_;
   EventCounts event_counts_;
   MembershipObserver memberships_;
   Result<> redundancy_;

@@ -18,6 +18,7 @@ struct RunOptions {
   std::optional<FaultLevel> fault_level;
   bool is_tracing = false;
   bool finalizes_upgrade = false;  // See UpgradeChecker.
+  bool moves_slots = false;        // See MoveWorkload.
 };
 
 // The occurrences of rare branches, faults and operation outcomes.

@@ -137,9 +137,18 @@ void AddSpares(Random& random, Scenario& scenario) {
   scenario.max_fault_duration = cluster.timing.history_lifetime * 2;
 }
 
+void AddMoves(Random& random, Scenario& scenario) {
+  SimulatedClusterOptions& cluster = scenario.cluster;
+  cluster.set_count = random.DrawOneOf<size_t>({1, 1, 2});
+  cluster.added_set_count = random.DrawOneOf<size_t>({2, 2, 3}) - cluster.set_count;
+  scenario.moves = {.round_count = random.DrawOneOf<size_t>({2, 3, 5, 8}),
+                    .paces_workload = random.DrawChance(0.8),
+                    .focuses_faults = random.DrawChance(0.8)};
+}
+
 }  // namespace
 
-Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
+Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level, bool moves_slots) {
   const auto drawn_level = static_cast<FaultLevel>(random.DrawWeightedIndex(std::array{1U, 2U, 5U}));
   Scenario scenario{.fault_level = fault_level.value_or(drawn_level)};
   scenario.cluster = DrawCluster(random, scenario.fault_level);
@@ -182,6 +191,7 @@ Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level) {
     scenario.cluster.disk.speed = {1'000'000'000, scenario.cluster.disk.max_latency / 8};
   // A third of the seeds repack even the smallest blobs.
   if (scenario.max_window_bytes == 2000) scenario.min_garbage_bytes = 0;
+  if (moves_slots) AddMoves(random, scenario);
   return scenario;
 }
 
@@ -189,15 +199,16 @@ std::string FormatScenario(const Scenario& scenario) {
   const Timing& timing = scenario.cluster.timing;
   const auto to_ms = [](Duration duration) { return duration / 1us / 1000.0; };
   return fmt::format(
-      "fault_level {}, {} sets, {} spares, {} clients with {} tasks; in ms: lease {}, round {}, operation "
+      "fault_level {}, {} sets, {} spares, {} added sets, {} clients with {} tasks; in ms: lease {}, round "
+      "{}, operation "
       "{}, history {}, "
       "lock {}, promise {}, client_settle {}, server_settle {}, digest {}, orphan {}, outage {}",
       static_cast<int>(scenario.fault_level), scenario.cluster.set_count, scenario.cluster.spare_count,
-      scenario.workload.client_count, scenario.workload.tasks_per_client, to_ms(timing.lease_duration),
-      to_ms(timing.round_timeout), to_ms(timing.operation_timeout), to_ms(timing.history_lifetime),
-      to_ms(timing.lock_duration), to_ms(timing.promise_lifetime), to_ms(timing.client_settle_delay),
-      to_ms(timing.server_settle_delay), to_ms(timing.digest_interval), to_ms(timing.orphan_lifetime),
-      to_ms(timing.outage_timeout));
+      scenario.cluster.added_set_count, scenario.workload.client_count, scenario.workload.tasks_per_client,
+      to_ms(timing.lease_duration), to_ms(timing.round_timeout), to_ms(timing.operation_timeout),
+      to_ms(timing.history_lifetime), to_ms(timing.lock_duration), to_ms(timing.promise_lifetime),
+      to_ms(timing.client_settle_delay), to_ms(timing.server_settle_delay), to_ms(timing.digest_interval),
+      to_ms(timing.orphan_lifetime), to_ms(timing.outage_timeout));
 }
 
 std::vector<uint32_t> DrawWeights(Random& random, size_t choice_count) {

@@ -57,10 +57,19 @@ enum class SpareUse : uint8_t {
   kReplaceDeadDisks,      // And whatever an operator requests.
 };
 
+struct MoveOptions {
+  size_t round_count = 0;  // Of changes of the slots' targets. No slot moves without any.
+  // The operations wait for the steps of moves, instead of running at their own pace.
+  bool paces_workload = false;
+  // The same for the faults, which then hit the servers of the move. Otherwise they delay most moves.
+  bool focuses_faults = false;
+};
+
 struct Scenario {
   SpareUse spare_use = SpareUse::kNone;
   SimulatedClusterOptions cluster;
   WorkloadOptions workload;
+  MoveOptions moves;
   FaultLevel fault_level = FaultLevel::kNone;
   Duration max_fault_interval{};
   Duration max_fault_duration{};
@@ -73,7 +82,7 @@ struct Scenario {
   size_t min_garbage_bytes = SIZE_MAX;
 };
 
-Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level);
+Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level, bool moves_slots = false);
 std::string FormatScenario(const Scenario& scenario);
 
 // Swarm testing: a run omits a random subset of the choices and weighs the others unevenly.

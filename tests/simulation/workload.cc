@@ -146,6 +146,7 @@ Duration Workload::DrawPause() {
 
 Task<> Workload::RunTask(Client& client, std::shared_ptr<KernelCache> /*kernel*/) {
   while (HasOperationsLeft()) {
+    if (wait_for_turn) co_await wait_for_turn();
     const bool pauses = random_.DrawChance(options_.pause_probability);
     co_await client.process.host.Sleep(pauses ? DrawPause() : 0us);
     co_await (this->*actions_[random_.DrawWeightedIndex(action_weights_)])(client);

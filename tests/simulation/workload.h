@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -38,6 +39,9 @@ class Workload {
   // The first error that the scenario's fault level does not excuse.
   const Result<>& GetAvailability() const { return availability_; }
   const std::vector<TimesObservation>& GetObservations() const { return observations_; }
+
+  // Optional. Each task calls it between two actions, and may resume on another host.
+  std::function<Task<>()> wait_for_turn;
 
  private:
   using Action = Task<> (Workload::*)(Client&);

@@ -106,14 +106,26 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, const SimulatedCluste
   const size_t server_count = cluster_map_.GetServerCount();
   for (size_t index = 0; index < server_count; ++index)
     cluster_map_.SetServerAddress(index, fmt::format("s{}:1", index));
-  for (size_t index = 0; index < server_count; ++index) {
-    const NodeOptions node_options{
-        .cluster_map = cluster_map_, .server_index = index, .timing = options.timing, .store = options.store};
+  for (size_t index = 0; index < server_count + options.added_set_count * kReplicaCount; ++index) {
+    const NodeOptions node_options{.cluster_map = MakeServerMap(index),
+                                   .server_index = index,
+                                   .timing = options.timing,
+                                   .store = options.store};
     SimulatedServer& server = servers.emplace_back(simulation, fabric, node_options, options.disk);
     server.max_feature_level = options.max_feature_level;
     MENDFS_CHECK(simulation.Run(FormatServer(server, options.initial_feature_level), 1min));
   }
-  for (SimulatedServer& server : servers) server.Start();
+  for (size_t index = 0; index < server_count; ++index) servers[index].Start();
+}
+
+ClusterMap SimulatedCluster::MakeServerMap(size_t server_index) const {
+  ClusterMap map = cluster_map_;
+  while (map.GetServerCount() <= server_index) {
+    map.added_set_servers.push_back(map.GetServerCount());
+    for (size_t count = 0; count < kReplicaCount; ++count)
+      map.added_addresses.push_back(fmt::format("s{}:1", map.GetServerCount()));
+  }
+  return map;
 }
 
 SimulatedClient& SimulatedCluster::AddClient(std::string name, Role role) {
@@ -122,7 +134,7 @@ SimulatedClient& SimulatedCluster::AddClient(std::string name, Role role) {
 }
 
 SimulatedServer& SimulatedCluster::AddReplacement(size_t server_index, const std::string& address) {
-  NodeOptions options{.cluster_map = cluster_map_,
+  NodeOptions options{.cluster_map = MakeServerMap(server_index),
                       .server_index = server_index,
                       .timing = options_.timing,
                       .store = options_.store};

@@ -17,6 +17,8 @@ namespace mendfs {
 struct SimulatedClusterOptions {
   size_t set_count = 1;
   size_t spare_count = 0;
+  // Their servers follow the spares, and are formatted but not started. See AddSimulatedSet.
+  size_t added_set_count = 0;
   Timing timing;
   StoreOptions store = MakeSimulatedStoreOptions();
   SimulatedDiskOptions disk;
@@ -105,10 +107,16 @@ class SimulatedCluster {
   // Starts a further machine with an empty disk, which is not in `servers`.
   SimulatedServer& AddReplacement(size_t server_index, const std::string& address);
 
+  // That of the original configuration file, without added sets.
+  const ClusterMap& GetInitialMap() const { return cluster_map_; }
+
   NetworkFabric fabric;
   std::deque<SimulatedServer> servers;
 
  private:
+  // Returns the initial map, extended up to the set of the server.
+  ClusterMap MakeServerMap(size_t server_index) const;
+
   Simulation& simulation_;
   ClusterMap cluster_map_;
   SimulatedClusterOptions options_;

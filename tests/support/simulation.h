@@ -90,6 +90,8 @@ class Simulation {
   const std::deque<SimulatedHost>& GetHosts() const { return hosts_; }
   Duration GetTrueTime() const { return true_time_; }
   Random& GetRandom() { return random_; }
+  // The host whose turn it is, if any.
+  const SimulatedHost* GetRunningHost() const { return running_host_; }
   void ChargeRequest() { running_host_->ConsumeCpu(running_host_->cpu_costs.request); }
 
   // Two runs with equal hashes took the same turns at the same times and passed the same bytes to AddToHash.
