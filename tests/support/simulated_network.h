@@ -39,7 +39,7 @@ struct HostLink {
   Duration send_delay{};
 };
 
-struct HostTraffic {
+struct SimulatedTraffic {
   uint64_t sent_bytes = 0;  // Those that have reached their receiver.
   uint64_t received_bytes = 0;
   uint64_t opened_connection_count = 0;
@@ -74,7 +74,7 @@ class NetworkFabric {
   // Drops all further packets of the existing connections of `host`, like a firewall that lost its state.
   void ForgetConnections(const SimulatedHost& host);
   HostLink& GetLink(const SimulatedHost& host) { return hosts_[&host].link; }
-  const HostTraffic& GetTraffic(const SimulatedHost& host) { return hosts_[&host].traffic; }
+  const SimulatedTraffic& GetTraffic(const SimulatedHost& host) { return hosts_[&host].traffic; }
   // Those that `host` has opened and not closed.
   size_t CountConnections(const SimulatedHost& host) const;
 
@@ -99,7 +99,7 @@ class NetworkFabric {
 
   struct HostState {
     HostLink link;
-    HostTraffic traffic;
+    SimulatedTraffic traffic;
     // The true times at which the queues of the link run empty.
     Duration send_end_time{};
     Duration receive_end_time{};

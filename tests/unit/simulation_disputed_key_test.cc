@@ -29,7 +29,7 @@ TEST_F(DisputedKeyTest, ARebuildOverASlowLinkSendsFewCopiesOfTheLastWrites) {
       cluster_.fabric.GetLink(server.host) = {4'000'000, 4'000'000};
       server.Start();
     }
-    const HostTraffic& traffic = cluster_.fabric.GetTraffic(GetServer(2).host);
+    const SimulatedTraffic& traffic = cluster_.fabric.GetTraffic(GetServer(2).host);
     const uint64_t received_bytes = traffic.received_bytes;
     const TimePoint start_time = client_.host.GetTime();
     EXPECT_TRUE(co_await WaitForState(1, ReplicaState::kVoting, 10min));

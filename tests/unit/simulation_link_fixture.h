@@ -27,7 +27,7 @@ class SimulatedLinkTest : public testing::Test, public DirectedRun {
   static Buffer MakeContent(size_t byte_count) { return Buffer::Adopt(std::string(byte_count, 'x')); }
   Duration GetTime() const { return simulation_.GetTrueTime(); }
   HostLink& GetLink(const SimulatedHost& host) { return cluster_.fabric.GetLink(host); }
-  HostTraffic GetTraffic(const SimulatedHost& host) { return cluster_.fabric.GetTraffic(host); }
+  SimulatedTraffic GetTraffic(const SimulatedHost& host) { return cluster_.fabric.GetTraffic(host); }
 
   Task<FileId> CreateFile(SimulatedClient& client, size_t mebibyte_count = 0) {
     const Location location = locations_.emplace_back(kRootId, std::to_string(locations_.size()));

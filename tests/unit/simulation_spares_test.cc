@@ -208,7 +208,7 @@ TEST_F(SparesTest, AServerThatReturnsDuringTheCopyCostsWhatItMissed) {
     co_await Sleep(kReplaceAfter + 80s);
     const size_t spare_index = (co_await ListMembers())[2];
     EXPECT_NE(spare_index, 2);
-    const HostTraffic& traffic = cluster_.fabric.GetTraffic(GetServer(2).host);
+    const SimulatedTraffic& traffic = cluster_.fabric.GetTraffic(GetServer(2).host);
     const uint64_t received_bytes = traffic.received_bytes;
     GetServer(2).Start();
     EXPECT_TRUE(co_await WaitForState(2, ReplicaState::kVoting, 10s));
@@ -358,7 +358,7 @@ TEST_F(FiveSetsTest, ASlowSetCausesNoSearchAndAShortOutageAsksOnlyTheSpares) {
     const auto read_root = [&]() -> Task<> {
       EXPECT_TRUE(co_await writer_.GetSession().reader.Read(MakeInodeKey(kRootId)));
     };
-    const HostTraffic& traffic = cluster_.fabric.GetTraffic(writer_.host);
+    const SimulatedTraffic& traffic = cluster_.fabric.GetTraffic(writer_.host);
     for (const Duration duration : {400ms, 2000ms}) {
       for (const size_t index : {0, 1, 2}) GetServer(index).host.SetFrozen(true);
       const uint64_t connection_count = traffic.opened_connection_count;
