@@ -22,6 +22,7 @@ class SetRegisters {
 
   ReplicaSet& GetSet() const { return set_; }
   Proposer& GetProposer() { return proposer_; }
+  Reader& GetReader() { return reader_; }
 
   Task<Result<SnapshotPointer>> Read(Key key) { co_return co_await reader_.Read(key); }
   // See Proposer::Update.

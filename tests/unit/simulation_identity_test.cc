@@ -89,22 +89,22 @@ TEST_F(SimulatedIdentityTest, ExcludesAServerWithAnotherLeaseDuration) {
   ExpectCorrectRun(scenario());
 }
 
-TEST_F(SimulatedIdentityTest, RefusesEveryRequestWithAKeyOfAnotherSet) {
+TEST_F(SimulatedIdentityTest, RefusesEveryReadAndChangeOfAKeyOfAnotherSet) {
   const auto scenario = [&]() -> Task<> {
     co_await ExpectWrongSet(ReadRequest{.key = foreign_key_});
-    co_await ExpectWrongSet(ReadRequest{.key = own_key_, .renewals = {{foreign_key_}}});
+    const auto renewal = co_await CallReplica(client_.GetSession().cluster.GetSet(0), 0,
+                                              ReadRequest{.key = own_key_, .renewals = {{foreign_key_}}});
+    EXPECT_THAT(renewal.value().renewal_nanoseconds, testing::ElementsAre(0));
     co_await ExpectWrongSet(AcceptRequest{.key = foreign_key_});
     co_await ExpectWrongSet(ReadBlobsRequest{.key = foreign_key_});
     co_await ExpectWrongSet(ScanRequest{.begin = foreign_key_, .end = foreign_key_ + "z"});
     const std::vector<Key> guard_keys = MakeGuardKeys(kRootId);
     co_await ExpectWrongSet(ScanRequest{.guard_key = guard_keys[GetSlot(guard_keys[0]) % 2 == 1 ? 0 : 1]});
     co_await ExpectWrongSet(LockRequest{.key = foreign_key_});
-    co_await ExpectWrongSet(RenewLockRequest{.key = foreign_key_});
-    co_await ExpectWrongSet(UnlockRequest{.key = foreign_key_});
-    co_await ExpectWrongSet(ReleaseLeasesRequest{{own_key_, foreign_key_}});
     co_await ExpectWrongSet(RecallLeasesRequest{foreign_key_});
-    co_await ExpectWrongSet(DigestRequest{.items = {{own_key_}, {foreign_key_}}});
-    co_await ExpectWrongSet(FetchRequest{{own_key_, foreign_key_}});
+    co_await ExpectWrongSet(ReadShardsRequest{guard_keys});
+    co_await ExpectWrongSet(PageLeaseRequest{.keys = {foreign_key_}});
+    co_await ExpectWrongSet(FindSilentHoldersRequest{foreign_key_});
   };
   ExpectCorrectRun(scenario());
 }
@@ -122,7 +122,7 @@ TEST_F(SimulatedIdentityTest, HealsAndReportsAStoreThatHoldsAKeyOfAnotherSet) {
       EXPECT_TRUE(co_await WaitForHeal(client_.GetSession()));
       EXPECT_EQ((co_await CheckConsistency(client_.GetSession())).value().problem_count, 0);
     }
-    EXPECT_EQ((co_await CheckConsistency(client_.GetSession())).value().misplaced_record_count, 0);
+    EXPECT_EQ((co_await CheckConsistency(client_.GetSession())).value().misplaced_record_count, 1);
   };
   ExpectCorrectRun(scenario());
 }

@@ -262,12 +262,14 @@ Task<Result<>> SettleKey(Session& session, Key key) {
   co_return co_await SettleValue(session, key, snapshot->value);
 }
 
-Task<Result<>> DeleteOrphan(Session& session, Key inode_key, OperationId last_author) {
+Task<Result<>> DeleteOrphan(Session& session, Key inode_key, OperationId last_author,
+                            absl::FunctionRef<bool()> may_delete) {
   co_return co_await session.proposer.Update(
       std::move(inode_key),
       [&](Proposal& proposal) -> Result<> {
         const Value& value = proposal.GetValue();
-        if (value.IsOrphan() && value.GetLastAuthor() == last_author) DeleteContent(session, proposal);
+        if (value.IsOrphan() && value.GetLastAuthor() == last_author && may_delete())
+          DeleteContent(session, proposal);
         return {};
       },
       UpdateMode::kAlone);

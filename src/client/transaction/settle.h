@@ -49,8 +49,10 @@ Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId fil
 Task<Result<>> SettleValue(Session& session, const Key& key, const Value& value);
 Task<Result<>> SettleKey(Session& session, Key key);
 
-// Deletes the inode if it is an orphan whose latest change is still `last_author`.
-Task<Result<>> DeleteOrphan(Session& session, Key inode_key, OperationId last_author);
+// Deletes the inode if it is an orphan whose latest change is still `last_author`, and if `may_delete` is
+// true after the prepare.
+Task<Result<>> DeleteOrphan(Session& session, Key inode_key, OperationId last_author,
+                            absl::FunctionRef<bool()> may_delete);
 
 // See Proposer::resolve_guard.
 Task<Result<bool>> ResolveGuard(Session& session, Key guard_key);

@@ -16,4 +16,11 @@ Session& HealContext::GetSession() {
   return session_;
 }
 
+SetRegisters& HealContext::GetOwnRegisters() {
+  ClusterClient& cluster = GetSession().cluster;
+  if (own_registers_) return *own_registers_;
+  return own_registers_.emplace(cluster, replica.identity.GetSetIndex(),
+                                RequestFlags{.is_replication = true});
+}
+
 }  // namespace mendfs

@@ -1,11 +1,13 @@
 // What the healers of one replica share.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "client/session.h"
 #include "cluster/quorum_clock.h"
+#include "register/set_registers.h"
 #include "rpc/cluster_client.h"
 #include "server/heal/membership/retired_members.h"
 #include "server/replica/open_file_table.h"
@@ -22,13 +24,18 @@ class HealContext {
         peer_connections_(scheduler, network, map, replica.timing),
         session_(scheduler, network, map, replica.timing) {
     peer_connections_.history_switch = HistorySwitch::kNever;
+    peer_connections_.default_flags = {.is_replication = true};
     session_.cluster.history_switch = HistorySwitch::kAfterTimeout;
   }
 
-  // The replica's own set, over connections that carry only heal traffic.
+  // The replica's own set, over connections that carry only heal traffic, which passes the gates.
   ReplicaSet& GetPeers();
   // A client of the whole cluster, whose ballots are above every ballot that this replica holds.
   Session& GetSession();
+  // That of the session, which has the server's layout and slot map.
+  ClusterClient& GetCluster() { return session_.cluster; }
+  // The registers of the replica's own set, in any slot. Its ballots are like those of the session.
+  SetRegisters& GetOwnRegisters();
   // The longest that the requests of clients are known to wait, at this server or another.
   Duration GetClientDelay() const {
     return std::max(
@@ -38,11 +45,6 @@ class HealContext {
   void ObservePeerClocks() { replica.identity.GetClock().Observe(peer_connections_.clock.Tick()); }
   RetiredMembers& GetRetiredMembers() { return retired_members_; }
   const ClusterMap& GetMap() const { return peer_connections_.map; }
-  // Earlier releases stored other sets' keys for a client with a wrong map. No client can read those, and
-  // peers refuse them, so heal skips them.
-  bool IsInOwnSet(const Key& key) const {
-    return GetMap().GetSetIndex(GetSlot(key)) == replica.identity.GetSetIndex();
-  }
   uint64_t GetCorruptMessageCount() const {
     return peer_connections_.corruptions.GetCount() + session_.cluster.corruptions.GetCount();
   }
@@ -99,6 +101,7 @@ class HealContext {
   ClusterClient peer_connections_;
   RetiredMembers retired_members_{peer_connections_};
   Session session_;
+  std::optional<SetRegisters> own_registers_;
 };
 
 }  // namespace mendfs

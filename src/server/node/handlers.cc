@@ -1,12 +1,14 @@
 // The request handlers of Server.
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "cluster/layout.h"
 #include "server/heal/membership/range_export.h"
 #include "server/heal/records/record_transfer.h"
 #include "server/heal/records/undecided_keys.h"
 #include "server/node/server.h"
 #include "server/replica/blob_reads.h"
 #include "server/replica/disk_monitor.h"
+#include "server/replica/move_requests.h"
 #include "server/replica/stored_feature_levels.h"
 
 namespace mendfs {
@@ -17,6 +19,10 @@ constexpr size_t kMaxConcurrentBlobReads = 32;
 template <typename Reply>
 Task<Outcome<Reply>> RefuseRequest(Status status) {
   co_return tl::unexpected(status);
+}
+
+bool HasMoved(const Replica& replica, const Key& key, RequestFlags flags) {
+  return replica.gates.CheckKey(key, flags) == Status::kWrongSet;
 }
 
 std::optional<int64_t> CountNanoseconds(std::optional<Duration> duration) {
@@ -33,15 +39,36 @@ Task<Outcome<ReadReply>> Server::Handle(const Caller& caller, const ReadRequest&
   if (request.yields_to_lock && locks_.IsLocked(request.key))
     return RefuseRequest<ReadReply>(Status::kPreempted);
   if (replica_.lost_keys.AffectsRequest(request)) return RefuseRequest<ReadReply>(Status::kBusy);
-  return acceptor_.Read(request, channels_.GetChannelId(caller.connection_id));
+  return acceptor_.Read(request, channels_.GetChannelId(caller.connection_id), caller.flags);
+}
+
+// A frozen mover with an old layout must not start an import into a set that the operator is removing.
+bool Server::RefusesGate(const AcceptRequest& request) {
+  if (GetKind(request.key) != KeyKind::kSlotGate || !request.predecessor) return false;
+  const ClusterMap& map = heal_context_.GetCluster().map;
+  const Result<Value> value = Decode<Value>(request.record.value);
+  return value && value->FindGate() != nullptr && value->FindGate()->state == GateState::kImporting &&
+         map.GetLayout().GetSetState(replica_.identity.GetSetIndex()) >= SetState::kDraining;
+}
+
+Task<Outcome<AcceptReply>> Server::AcceptWithinBudget(const Caller& caller, const AcceptRequest& request) {
+  uint64_t byte_count = 0;
+  for (const BlobBytes& blob : request.blobs) byte_count += blob.GetSize();
+  const DiskPermit permit = co_await replica_.store.GetBackgroundBudget().AcquireDisk(byte_count);
+  if (!replica_.identity.IsVoting()) co_return tl::unexpected(Status::kRebuilding);
+  co_return co_await acceptor_.Accept(request, caller.role, LeaseTable::kNoHolder, caller.flags);
 }
 
 Task<Outcome<AcceptReply>> Server::Handle(const Caller& caller, const AcceptRequest& request) {
   if (replica_.lost_keys.AffectsRequest(request)) return RefuseRequest<AcceptReply>(Status::kBusy);
+  if (RefusesGate(request)) return RefuseRequest<AcceptReply>(Status::kStaleMove);
+  if (caller.flags.import_move_id != 0 && !request.is_urgent && !request.blobs.empty())
+    return AcceptWithinBudget(caller, request);
   // Releases travel on the control connection. One could be overtaken by an accept on any other.
   const ChannelId channel_id = channels_.GetChannelId(caller.connection_id);
   return acceptor_.Accept(request, caller.role,
-                          channel_id != caller.connection_id ? channel_id : LeaseTable::kNoHolder);
+                          channel_id != caller.connection_id ? channel_id : LeaseTable::kNoHolder,
+                          caller.flags);
 }
 
 Task<Outcome<ScanReply>> Server::Handle(const Caller& /*caller*/, const ScanRequest& request) {
@@ -74,7 +101,8 @@ Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& caller, cons
   ReadBlobsRequest::Reply reply(request.ranges.size());
   const auto read_range = [&](const BlobRange& range, std::optional<BlobBytes>& output) -> Task<> {
     output = co_await ReadBlobRange(replica_.store, request.key, range);
-    if (!output) tasks_.Spawn(blob_copier_.CopyRequestedBlob(request.key, range.blob));
+    if (!output && !replica_.gates.IsForeign(GetSlot(request.key)))
+      tasks_.Spawn(blob_copier_.CopyRequestedBlob(request.key, range.blob));
   };
   TaskGroup reads(replica_.scheduler);
   for (size_t index = 0; index < reply.size(); ++index) {
@@ -83,12 +111,20 @@ Task<Outcome<ReadBlobsRequest::Reply>> Server::Handle(const Caller& caller, cons
     reads.Spawn(read_range(request.ranges[index], reply[index]));
   }
   co_await reads.WaitForAll();
+  // Blobs are immutable, so a former owner may return those that it still has.
+  const bool has_all_ranges =
+      !reply.empty() && std::ranges::all_of(reply, &std::optional<BlobBytes>::has_value);
+  if (!has_all_ranges && HasMoved(replica_, request.key, caller.flags))
+    co_return tl::unexpected(Status::kWrongSet);
   co_return reply;
 }
 
 Task<Outcome<LockReply>> Server::Handle(const Caller& caller, const LockRequest& request) {
   const auto is_connected = [&] { return rpc_server_.IsConnected(caller); };
-  co_return co_await locks_.Lock(request, is_connected);
+  LockReply reply = co_await locks_.Lock(request, is_connected);
+  if (!reply.batch && HasMoved(replica_, request.key, caller.flags))
+    co_return tl::unexpected(Status::kWrongSet);
+  co_return reply;
 }
 
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const RenewLockRequest& request) {
@@ -135,7 +171,9 @@ Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const RecallL
 
 Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const AnnounceUnlinkRequest& request) {
   // The attributes of an open file must not depend on the set of the commit key.
-  if (heal_context_.open_files.CountOtherUsers(request.client_id, GetFileId(request.unlink.inode_key)) > 0)
+  const Key& key = request.unlink.inode_key;
+  if (heal_context_.open_files.CountOtherUsers(request.client_id, GetFileId(key)) > 0 ||
+      replica_.gates.Get(GetSlot(key)).keeps_orphans)
     co_return false;
   co_return co_await acceptor_.AnnounceUnlink(request.unlink);
 }
@@ -384,6 +422,22 @@ Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const SkipPeerReque
 
 Task<Outcome<UsageReply>> Server::Handle(const Caller& /*caller*/, const ReadUsageRequest& request) {
   return usage_counter_.ReadUsage(request);
+}
+
+Task<Outcome<TrackerId>> Server::Handle(const Caller& /*caller*/, const StartTrackerRequest& request) {
+  co_return HandleStartTracker(replica_, request);
+}
+
+Task<Outcome<PollTrackerReply>> Server::Handle(const Caller& /*caller*/, const PollTrackerRequest& request) {
+  return HandlePollTracker(replica_, request);
+}
+
+Task<Outcome<int64_t>> Server::Handle(const Caller& /*caller*/, const SetLeaseDeadlineRequest& request) {
+  co_return HandleSetLeaseDeadline(replica_, request);
+}
+
+Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const ImportSlotStateRequest& request) {
+  return HandleImportSlotState(replica_, request);
 }
 
 void Server::MarkDamagedFile(const Key& key, uint64_t blob_bytes) {

@@ -14,6 +14,11 @@ bool AreValidKeys(const std::vector<Key>& keys) {
   return keys.size() <= kMaxBatchCount && std::ranges::all_of(keys, IsValidKey);
 }
 
+// Only servers and administrative commands write it.
+bool IsReservedRegister(const Key& key) {
+  return GetKind(key) == KeyKind::kSlotGate || GetKind(key) == KeyKind::kLayout;
+}
+
 // More than the epochs allow. See DrawHistoryEpoch.
 constexpr size_t kMaxHistorySize = size_t{1} << 17U;
 
@@ -27,6 +32,7 @@ bool IsValidMembership(const Membership& membership) {
 bool HasValidCommonFields(const auto& request) {
   bool is_valid = true;
   if constexpr (requires { request.key; }) is_valid &= IsValidKey(request.key);
+  if constexpr (requires { request.slot; }) is_valid &= request.slot < kSlotCount;
   if constexpr (requires { request.keys; }) is_valid &= AreValidKeys(request.keys);
   if constexpr (requires { request.begin; }) is_valid &= request.begin.size() <= kMaxScanBoundBytes;
   if constexpr (requires { request.address.size(); }) is_valid &= request.address.size() <= kMaxAddressBytes;
@@ -140,6 +146,29 @@ bool HasValidFields(const ReadBlobsRequest& request) {
          request.CountReplyBytes() <= kMaxBatchBytes;
 }
 
+bool HasValidFields(const StartTrackerRequest& request) { return request.move_id != 0; }
+
+bool HasValidFields(const SetLeaseDeadlineRequest& request) {
+  const auto is_valid = [](int64_t nanoseconds) {
+    return nanoseconds >= 0 && Duration(nanoseconds) <= kMaxLeaseDeadline;
+  };
+  return is_valid(request.delay_nanoseconds) && is_valid(request.hold_nanoseconds);
+}
+
+bool HasValidFields(const ImportSlotStateRequest& request) {
+  const auto is_valid_shard = [&](const ShardChanges& shard) {
+    return IsValidKey(shard.key) && GetKind(shard.key) == KeyKind::kGuard &&
+           GetSlot(shard.key) == request.slot && shard.changes.IsValid();
+  };
+  const auto is_valid_unlink = [&](const AnnouncedUnlink& unlink) {
+    return unlink.IsValid() && GetSlot(unlink.inode_key) == request.slot;
+  };
+  return request.move_id != 0 &&
+         std::max(request.shards.size(), request.announced_unlinks.size()) <= kMaxBatchCount &&
+         std::ranges::all_of(request.shards, is_valid_shard) &&
+         std::ranges::all_of(request.announced_unlinks, is_valid_unlink);
+}
+
 bool HasValidFields(const ListBlobWindowRequest& request) {
   return request.first_blob_key.empty() || IsValidBlobKey(request.first_blob_key);
 }
@@ -156,6 +185,9 @@ bool IsWellFormed(const Request& request) {
 }
 
 bool NeedsAdminKey(const Request& request) {
+  if (const auto* accept = std::get_if<AcceptRequest>(&request)) return IsReservedRegister(accept->key);
+  if (const auto* read = std::get_if<ReadRequest>(&request))
+    return read->ballot && IsReservedRegister(read->key);
   return IsAnyOf<
       ScanLostRangeRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
       SkipPeerRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,

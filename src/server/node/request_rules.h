@@ -3,11 +3,13 @@
 
 #include "base/scheduler.h"
 #include "protocol/messages.h"
+#include "rpc/request_flags.h"
 
 namespace mendfs {
 
 // Keys are valid, and every field is within its limit in protocol/limits.h.
 bool IsWellFormed(const Request& request);
+// REQUIRES: IsWellFormed(request).
 bool NeedsAdminKey(const Request& request);
 // `is_starting_with_open_files`: the replica is starting, and has loaded its OpenFileTable.
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files);
@@ -36,11 +38,20 @@ inline constexpr bool kMayWaitForBackground =
      kIsAnyOf<RequestType, ListBlobWindowRequest, ReadBlobWindowRequest>) &&
     !kIsAnyOf<RequestType, PingRequest, LockRequest, KeepOpenRequest, ListClientsRequest,
               FetchOpenFilesRequest, DigestRequest, ProbeRequest, ProposeMembershipRequest,
-              StoreFeatureLevelsRequest, GetPublicationAgeRequest>;
+              StoreFeatureLevelsRequest, GetPublicationAgeRequest, StartTrackerRequest, PollTrackerRequest,
+              SetLeaseDeadlineRequest, ImportSlotStateRequest>;
 
 // Nearly all Paxos rounds of a healer delete orphans. But clients wait for a round that holds the FIFO lock,
 // and the readers of a directory's inode wait until a new or rewritten summary is chosen.
-TaskPriority GetBackgroundPriority(const auto& request) {
+// Clients also wait for the rounds on a gate, and for the imports of a sealed slot.
+TaskPriority GetBackgroundPriority(const auto& request, RequestFlags flags) {
+  if constexpr (requires { request.key; }) {
+    if (GetKind(request.key) == KeyKind::kSlotGate) return TaskPriority::kForeground;
+  }
+  if constexpr (requires { request.is_urgent; }) {
+    if (flags.import_move_id != 0)
+      return request.is_urgent ? TaskPriority::kForeground : TaskPriority::kRepair;
+  }
   if constexpr (requires { request.yields_to_lock; }) {
     if (request.ballot && !request.yields_to_lock && !request.is_promise_optional)
       return TaskPriority::kForeground;

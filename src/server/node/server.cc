@@ -14,13 +14,14 @@
 #include "server/heal/open_file_exchange.h"
 #include "server/heal/records/lost_key_repair.h"
 #include "server/heal/space_exchange.h"
-#include "server/node/key_ownership.h"
+#include "server/node/gate_rules.h"
 #include "server/node/move_announcer.h"
 #include "server/node/request_rules.h"
 #include "server/node/retired_store.h"
 #include "server/node/server_faults.h"
 #include "server/replica/blob_reads.h"
 #include "server/replica/disk_monitor.h"
+#include "server/replica/move_requests.h"
 
 namespace mendfs {
 
@@ -54,9 +55,16 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
       request_queue_(scheduler, replica_.timing, replica_.queue_delay,
                      std::bind_front(&Server::Dispatch, this)) {
   acceptor_.add_unpublished_sets = std::bind_front(&SummaryMonitor::AddUnpublishedSets, &summary_monitor_);
-  acceptor_.is_key_in_set = [this](const Key& key) {
-    return heal_context_.GetMap().GetSetIndex(GetSlot(key)) == replica_.identity.GetSetIndex();
-  };
+  replica_.gates.AddListener(std::bind_front(&Server::HandleGateChange, this));
+  for (const auto& [slot, stored] : replica_.gates.GetStored()) HandleGateChange(slot);
+}
+
+// The reply to a report of open files must show a move from the turn on in which its gate is stored.
+void Server::HandleGateChange(Slot slot) {
+  if (const std::optional<SlotLocation> location = replica_.gates.FindLocation(slot))
+    heal_context_.GetCluster().MergeSlotLocation(*location);
+  if (replica_.gates.GetState(slot) == GateState::kMoved) locks_.WithdrawWaiters(slot);
+  EndOutdatedMove(replica_, slot);
 }
 
 Result<> Server::Start(Network& network, const std::string& listen_address, const ServerIdentity& identity) {
@@ -133,12 +141,14 @@ Task<> Server::EvictExpiredState() {
     page_leases_.EvictExpired(kMaxVisitCount);
     channels_.EvictExpired();
     locks_.EvictExpired();
+    replica_.trackers.EvictExpired();
     blob_windows_.EvictExpired();
   }
 }
 
 ReplyHeader Server::MakeReplyHeader(const Caller& caller) {
   Identity& identity = replica_.identity;
+  const ClusterClient& cluster = heal_context_.GetCluster();
   const auto to_microseconds = [](Duration duration) {
     return static_cast<uint32_t>(std::min<int64_t>(duration / 1us, UINT32_MAX));
   };
@@ -152,14 +162,15 @@ ReplyHeader Server::MakeReplyHeader(const Caller& caller) {
           .queue_microseconds = to_microseconds(request_queue_.GetDelay(caller)),
           .peak_queue_microseconds =
               caller.role == Role::kAdmin ? to_microseconds(replica_.queue_delay.Get()) : 0,
-          .recovery_counts = identity.GetMetadata().recovery_counts};
+          .recovery_counts = identity.GetMetadata().recovery_counts,
+          .extension = {.slot_map_version = cluster.GetSlotMap().GetVersion(),
+                        .layout_version = cluster.map.layout_version}};
 }
 
 Status Server::CheckRequest(const Caller& caller, const Request& request) const {
   if (!IsWellFormed(request)) return Status::kMalformed;
-  if (NeedsAdminKey(request) && caller.role != Role::kAdmin) return Status::kForbidden;
-  if (!AreKeysInSet(request, heal_context_.GetMap(), replica_.identity.GetSetIndex()))
-    return Status::kWrongSet;
+  if (caller.role != Role::kAdmin && (NeedsAdminKey(request) || !caller.flags.IsEmpty()))
+    return Status::kForbidden;
   // A lease may have passed to the channel's next connection, and a late release must not end it.
   if (!rpc_server_.IsConnected(caller)) return Status::kBusy;
   if (std::holds_alternative<AcceptRequest>(request) && caller.role != Role::kAdmin &&
@@ -216,13 +227,38 @@ Task<> Server::Serve(Caller caller, RequestType request) {
     replica_.store.GetBackgroundBudget().RecordRequest();
   // Only healers and administrative commands hold the admin key.
   if (kMayWaitForBackground<RequestType> && caller.role == Role::kAdmin)
-    co_await replica_.scheduler.SwitchPriority(GetBackgroundPriority(request));
+    co_await replica_.scheduler.SwitchPriority(GetBackgroundPriority(request, caller.flags));
   const auto can_answer = [&] {
     return !kNeedsVotingReplica<RequestType> || (identity.IsVoting() && identity.GetEpoch() == epoch);
   };
   const TimePoint start_time = replica_.scheduler.GetTime();
   Outcome<typename RequestType::Reply> outcome = tl::unexpected(Status::kWrongEpoch);
-  if (can_answer()) outcome = co_await Handle(caller, request);
+  std::optional<SlotLocation> redirect;
+  if constexpr (kIsGated<RequestType>) {
+    const GatedRequest gated = MakeGatedRequest(request, caller.flags);
+    while (can_answer()) {
+      GateVerdict verdict = CheckGates(replica_.gates, gated);
+      if (verdict.status == Status::kPending) verdict = co_await WaitForGates(replica_, gated);
+      if (verdict.status != Status::kOk || !can_answer()) {
+        outcome = tl::unexpected(verdict.status);
+        if (verdict.status == Status::kWrongSet) redirect = replica_.gates.FindLocation(verdict.slot);
+        break;
+      }
+      const uint64_t change_count = CountGateChanges(replica_.gates, gated);
+      outcome = co_await Handle(caller, request);
+      const bool is_outdated = kIsCheckedAfterHandler<RequestType> &&
+                               change_count != CountGateChanges(replica_.gates, gated) &&
+                               IsEnabled(SafetyRule::kGateIsCheckedAfterWait);
+      if (!is_outdated && (outcome || outcome.error() != Status::kWrongSet)) break;
+      CountBranch("gate changed during a request");
+    }
+  } else if (can_answer()) {
+    outcome = co_await Handle(caller, request);
+  }
+  if constexpr (std::is_same_v<RequestType, ReadBlobsRequest>) {
+    if (!outcome && outcome.error() == Status::kWrongSet)
+      redirect = replica_.gates.FindLocation(GetSlot(request.key));
+  }
   if constexpr (std::is_same_v<RequestType, AcceptRequest>) {
     replica_.counters.accept_latency.Record(replica_.scheduler.GetTime() - start_time);
   } else if constexpr (std::is_same_v<RequestType, ReadRequest> ||
@@ -233,6 +269,7 @@ Task<> Server::Serve(Caller caller, RequestType request) {
   if (!can_answer()) outcome = tl::unexpected(Status::kWrongEpoch);
   ReplyHeader header = MakeReplyHeader(caller);
   header.recovery_counts = recovery_counts;
+  header.extension.redirect = redirect;
   rpc_server_.SendReply(caller, std::move(header), outcome);
 }
 

@@ -54,6 +54,9 @@ class Server {
   Task<> Serve(Caller caller, RequestType request);
   Task<> ServeBlobsBeforeVoting(Caller caller, ReadBlobsRequest request, Status refusal_status);
   ReplyHeader MakeReplyHeader(const Caller& caller = {});
+  void HandleGateChange(Slot slot);
+  bool RefusesGate(const AcceptRequest& request);
+  Task<Outcome<AcceptReply>> AcceptWithinBudget(const Caller& caller, const AcceptRequest& request);
   Task<> RunHealers();
   Task<> EvictExpiredState();
   Task<> SurveyClientsAfterReplacements();
@@ -119,9 +122,12 @@ class Server {
   Task<Outcome<ReadReply>> Handle(const Caller& caller, const PrepareRewriteRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const SkipPeerRequest& request);
   Task<Outcome<UsageReply>> Handle(const Caller& caller, const ReadUsageRequest& request);
+  Task<Outcome<TrackerId>> Handle(const Caller& caller, const StartTrackerRequest& request);
+  Task<Outcome<PollTrackerReply>> Handle(const Caller& caller, const PollTrackerRequest& request);
+  Task<Outcome<int64_t>> Handle(const Caller& caller, const SetLeaseDeadlineRequest& request);
+  Task<Outcome<bool>> Handle(const Caller& caller, const ImportSlotStateRequest& request);
   template <typename RequestType>
-    requires kIsAnyOf<RequestType, StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest,
-                      ImportSlotStateRequest, GetMoveStatusRequest, ListClosedSlotsRequest>
+    requires kIsAnyOf<RequestType, GetMoveStatusRequest, ListClosedSlotsRequest>
   static Task<Outcome<typename RequestType::Reply>> Handle(const Caller& /*caller*/,
                                                            const RequestType& /*request*/) {
     co_return tl::unexpected(Status::kUnknownRequest);

@@ -89,10 +89,20 @@ Result<Value> Acceptor::DecodeAcceptedValue(const AcceptRequest& request, Role r
              : value;
 }
 
-Status Acceptor::CheckBallot(const KeyState& state, const Ballot& ballot) {
+bool Acceptor::IsAdmitted(const Key& key, RequestFlags flags, SafetyRule rule) const {
+  return replica_.gates.CheckKey(key, flags, rule) == Status::kOk ||
+         !IsEnabled(SafetyRule::kGateIsCheckedAfterWait);
+}
+
+Status Acceptor::CheckBallot(const Key& key, const KeyState& state, const Ballot& ballot,
+                             RequestFlags flags) {
   if (!clock_limit_.AdmitClock(ballot.clock)) return Status::kMalformed;
   if (ballot.epoch != replica_.identity.GetEpoch() && IsEnabled(SafetyRule::kVotesShareEpoch))
     return Status::kWrongEpoch;
+  // The promises and the floor of the slot's earlier owners have not moved with it.
+  if (const Clock clock = replica_.gates.GetHandoverClock(GetSlot(key));
+      clock != 0 && ballot.clock <= clock && flags.IsEmpty() && GetKind(key) != KeyKind::kSlotGate)
+    return Status::kPreempted;
   return ballot < state.promise || ballot.clock < replica_.min_ballot_clock ? Status::kPreempted
                                                                             : Status::kOk;
 }
@@ -103,12 +113,30 @@ void Acceptor::AddUnpublishedSets(const Key& key, const KeyState& state, ReadRep
 }
 
 bool Acceptor::MayLease(const Key& key) const {
+  if (GetKind(key) == KeyKind::kSlotGate || !replica_.gates.IsOwned(GetSlot(key))) return false;
   return replica_.announced_unlinks.ListCommitKeys(key).empty() ||
          !IsEnabled(SafetyRule::kAnnouncedUnlinkExcludesLeases);
 }
 
 int64_t Acceptor::GrantLease(const Key& key, LeaseTable::HolderId holder) {
-  return MayLease(key) ? leases_.Grant(key, holder).count() : 0;
+  if (!MayLease(key)) return 0;
+  LeaseDeadlines& deadlines = replica_.lease_deadlines;
+  const Duration duration =
+      leases_.Grant(key, holder, deadlines.LimitDuration(GetSlot(key), replica_.timing.lease_duration));
+  deadlines.RecordLease(GetSlot(key), duration);
+  return duration.count();
+}
+
+// The reply does not state a duration, so the lease cannot be shortened.
+bool Acceptor::GrantWriteLease(const AcceptRequest& request, LeaseTable::HolderId holder, ProposerId author) {
+  const Slot slot = GetSlot(request.key);
+  const Duration duration = replica_.timing.GetWriteLeaseDuration();
+  if (holder == LeaseTable::kNoHolder || !MayLease(request.key) ||
+      replica_.lease_deadlines.LimitDuration(slot, duration) < duration ||
+      !leases_.GrantWriteLease(request.key, holder, duration, request.record.version, author))
+    return false;
+  replica_.lease_deadlines.RecordLease(slot, duration);
+  return true;
 }
 
 bool Acceptor::IsLeasable(const KeyState& state, const ReadRequest& request) const {
@@ -130,6 +158,10 @@ LogPosition Acceptor::RenewLeases(const ReadRequest& request, LeaseTable::Holder
   size_t record_bytes = 0;
   for (uint32_t index = 0; index < request.renewals.size(); ++index) {
     const auto& [key, version] = request.renewals[index];
+    if (!replica_.gates.IsOwned(GetSlot(key))) {
+      reply.renewal_nanoseconds.push_back(0);
+      continue;
+    }
     const KeyState& state = replica_.records.LoadState(key);
     bool is_leasable = state.version == version || !IsEnabled(SafetyRule::kRenewalChecksVersion);
     if (!is_leasable && state.traits.is_directory && !state.traits.is_unsettled &&
@@ -147,13 +179,13 @@ LogPosition Acceptor::RenewLeases(const ReadRequest& request, LeaseTable::Holder
 
 LogPosition Acceptor::AddLinkedInode(const ReadRequest& request, LeaseTable::HolderId holder,
                                      ReadReply& reply) {
-  if (!request.reads_linked_inode || !is_key_in_set || !reply.record.version.HasRecord()) return 0;
+  if (!request.reads_linked_inode || !reply.record.version.HasRecord()) return 0;
   const Result<Value> value = Decode<Value>(reply.record.value);
   if (!value || value->intent) return 0;
   const Entry& entry = value->GetEntry();
   if (!entry.link || entry.link->IsDirectory() || entry.creation) return 0;
   const Key key = MakeInodeKey(entry.link->file_id);
-  if (!is_key_in_set(key) || replica_.lost_keys.Contains(key) ||
+  if (!replica_.gates.IsOwned(GetSlot(key)) || replica_.lost_keys.Contains(key) ||
       !replica_.records.TryLoadRows(key, KeyAccess::kRead))
     return 0;
   const KeyState& state = replica_.records.LoadState(key);
@@ -167,7 +199,8 @@ LogPosition Acceptor::AddLinkedInode(const ReadRequest& request, LeaseTable::Hol
   return state.position;
 }
 
-Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::HolderId holder) {
+Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::HolderId holder,
+                                        RequestFlags flags) {
   ++replica_.counters.read_count;
   observations_.Start(replica_.identity.GetClock());
   replica_.records.EvictStates(kEvictionsPerUse);
@@ -175,13 +208,14 @@ Task<Outcome<ReadReply>> Acceptor::Read(const ReadRequest& request, LeaseTable::
   if (!row_loader_.TryLoadRows(request)) {
     pins = co_await row_loader_.PinRows(request);
     if (!replica_.identity.IsVoting()) co_return tl::unexpected(Status::kRebuilding);
+    if (!IsAdmitted(request.key, flags)) co_return tl::unexpected(Status::kWrongSet);
   }
   const TimePoint now = replica_.scheduler.GetTime();
   KeyState& state = replica_.records.LoadState(request.key);
-  ReadReply reply{.is_chosen = state.IsChosen(), .horizon = replica_.identity.GetMetadata().horizon};
+  ReadReply reply{.is_chosen = state.IsChosen(), .horizon = replica_.gates.GetHorizon(GetSlot(request.key))};
   LogPosition position = state.position;
   if (request.ballot) {
-    Status status = CheckBallot(state, *request.ballot);
+    Status status = CheckBallot(request.key, state, *request.ballot, flags);
     const bool has_fresh_promise = state.promise_time >= now - replica_.timing.lock_duration;
     if (status == Status::kOk && request.yields_to_promise && has_fresh_promise &&
         state.promise.proposer != request.ballot->proposer && state.promise != state.version.ballot)
@@ -240,17 +274,28 @@ bool Acceptor::HasSpace(const AcceptRequest& request, const Value& value) {
   return !request.predecessor && (request.may_omit_blobs || std::ranges::all_of(value.new_blobs, has_blob));
 }
 
-Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state) {
-  if (const Status status = CheckBallot(state, request.record.version.ballot); status != Status::kOk) {
+Status Acceptor::CheckAccept(const AcceptRequest& request, const Value& value, const KeyState& state,
+                             RequestFlags flags) {
+  if (flags.import_move_id != 0 && GetKind(request.key) != KeyKind::kSlotGate) {
+    if (replica_.gates.GetState(GetSlot(request.key)) == GateState::kMoved && !value.IsTombstone())
+      return Status::kStaleMove;
+    // Heal takes a blob above the version of its record for garbage.
+    const auto is_later = [&](const BlobId& id) { return id.version > request.record.version; };
+    if (std::ranges::any_of(value.new_blobs, is_later)) return Status::kMalformed;
+  }
+  if (const Status status = CheckBallot(request.key, state, request.record.version.ballot, flags);
+      status != Status::kOk) {
     if (status == Status::kPreempted) replica_.records.RecordRefusedAccept(state, request.record.version);
     return status;
   }
   if (request.record.version <= state.version) return Status::kPreempted;
   // A creator assumes that its file id is unused. The refusal makes it read the existing inode.
   if (GetKind(request.key) == KeyKind::kInode && request.predecessor == Version() &&
-      state.version.HasRecord() && !state.traits.is_tombstone)
+      flags.import_move_id == 0 && state.version.HasRecord() && !state.traits.is_tombstone)
     return Status::kPreempted;
-  if (GetKind(request.key) == KeyKind::kEntry && IsEnabled(SafetyRule::kGuardRefusesAccepts)) {
+  // An import, and the rewrite of one, may store an entry under a guard that is closed or not yet imported.
+  if (GetKind(request.key) == KeyKind::kEntry && IsEnabled(SafetyRule::kGuardRefusesAccepts) &&
+      (flags.IsEmpty() || !replica_.gates.IsForeign(GetSlot(request.key)))) {
     const ValueTraits& guard = replica_.records.LoadState(GetGuardKey(request.key)).traits;
     if (guard.RefusesEntry(value) &&
         !(guard.has_intent && KeepsLink(replica_.records.LoadRecord(request.key), value)))
@@ -297,16 +342,17 @@ bool Acceptor::ConflictsWithLeases(const AcceptRequest& request, const Value& va
   return false;
 }
 
-Status Acceptor::TryAccept(const AcceptRequest& request, Role role, LeaseTable::HolderId holder,
-                           bool has_recalled_leases, AcceptReply& reply) {
-  const Result<Value> value = DecodeAcceptedValue(request, role);
+Status Acceptor::TryAccept(const AcceptRequest& request, const Sender& sender, bool has_recalled_leases,
+                           AcceptReply& reply) {
+  if (!IsAdmitted(request.key, sender.flags, SafetyRule::kGateRefusesAccepts)) return Status::kWrongSet;
+  const Result<Value> value = DecodeAcceptedValue(request, sender.role);
   if (!value || !IsWellFormed(request, *value)) return Status::kMalformed;
   const Clock max_clock = std::max(request.record.version.ballot.clock, value->GetMaxClock());
   if (!clock_limit_.AdmitClock(max_clock)) return Status::kMalformed;
   if (!request.blobs.empty() && !row_loader_.TryLoadBlobRows(request.key, value->new_blobs))
     return Status::kPending;
   KeyState& state = replica_.records.LoadState(request.key);
-  if (const Status status = CheckAccept(request, *value, state); status != Status::kOk) {
+  if (const Status status = CheckAccept(request, *value, state, sender.flags); status != Status::kOk) {
     if (status == Status::kPreempted) KeepBlobsOfLateAccept(request, *value, state);
     return status;
   }
@@ -316,7 +362,10 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, LeaseTable::
   if (page_leases_.ConflictsWithAccept(request, *value)) return Status::kPending;
   // A fence above every clock would refuse all later commits on the key.
   replica_.identity.CoverClock(max_clock);
-  if (GetKind(request.key) == KeyKind::kEntry) reply.observed_clock = observations_.GetClock(request.key);
+  if (GetKind(request.key) == KeyKind::kEntry) {
+    reply.observed_clock =
+        std::max(observations_.GetClock(request.key), replica_.gates.GetHandoverClock(GetSlot(request.key)));
+  }
   if (request.blobs.empty() || HasSpaceForBlobs(request)) {
     replica_.records.StoreAccepted(request, *value, state);
   } else {
@@ -325,18 +374,16 @@ Status Acceptor::TryAccept(const AcceptRequest& request, Role role, LeaseTable::
     replica_.records.StoreAccepted({.key = request.key, .record = request.record, .frees_blobs = true},
                                    *value, state);
   }
-  reply.is_leased = request.requests_lease && holder != LeaseTable::kNoHolder && MayLease(request.key) &&
-                    leases_.GrantWriteLease(request.key, holder, replica_.timing.GetWriteLeaseDuration(),
-                                            request.record.version, author);
+  reply.is_leased = request.requests_lease && GrantWriteLease(request, sender.holder, author);
   return Status::kOk;
 }
 
 // The rows come first, because a new lease could be granted during any wait after the recall.
-Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role role,
-                                          LeaseTable::HolderId holder, AcceptReply& reply) {
+Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, const Sender& sender,
+                                          AcceptReply& reply) {
   const RowPins pins = co_await row_loader_.PinRows(request);
   const auto try_accept = [&](bool has_recalled_leases) {
-    return replica_.identity.IsVoting() ? TryAccept(request, role, holder, has_recalled_leases, reply)
+    return replica_.identity.IsVoting() ? TryAccept(request, sender, has_recalled_leases, reply)
                                         : Status::kRebuilding;
   };
   const auto recall_leases = [&]() -> Task<> {
@@ -349,19 +396,21 @@ Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, Role rol
   Status status = try_accept(false);
   // A page lease can be granted during a recall of the other leases alone.
   for (; status == Status::kPending; status = try_accept(true))
-    co_await page_leases_.RecallForAccept(request, *DecodeAcceptedValue(request, role), recall_leases());
+    co_await page_leases_.RecallForAccept(request, *DecodeAcceptedValue(request, sender.role),
+                                          recall_leases());
   co_return status;
 }
 
 Task<Outcome<AcceptReply>> Acceptor::Accept(const AcceptRequest& request, Role role,
-                                            LeaseTable::HolderId holder) {
+                                            LeaseTable::HolderId holder, RequestFlags flags) {
+  const Sender sender{role, holder, flags};
   ++replica_.counters.accept_count;
   observations_.Start(replica_.identity.GetClock());
   replica_.records.EvictStates(kEvictionsPerUse);
   AcceptReply reply;
   Status status =
-      row_loader_.TryLoadRows(request) ? TryAccept(request, role, holder, false, reply) : Status::kPending;
-  if (status == Status::kPending) status = co_await AcceptAfterWaiting(request, role, holder, reply);
+      row_loader_.TryLoadRows(request) ? TryAccept(request, sender, false, reply) : Status::kPending;
+  if (status == Status::kPending) status = co_await AcceptAfterWaiting(request, sender, reply);
   if (status != Status::kOk) co_return tl::unexpected(status);
   size_t blob_bytes = 0;
   for (const BlobBytes& blob : request.blobs) blob_bytes += blob.GetSize();
@@ -376,6 +425,7 @@ Task<Outcome<bool>> Acceptor::AnnounceUnlink(const AnnouncedUnlink& unlink) {
   if (!clock_limit_.AdmitClock(unlink.commit_clock)) co_return tl::unexpected(Status::kMalformed);
   const Key& key = unlink.inode_key;
   const RowPins pins = co_await replica_.records.LoadRows(key, KeyAccess::kRead);
+  if (!IsAdmitted(key, {})) co_return tl::unexpected(Status::kWrongSet);
   if (replica_.lost_keys.Contains(key) || !replica_.announced_unlinks.CanAdd(unlink)) co_return false;
   if (leases_.HasUnexpiredLeases(key) && IsEnabled(SafetyRule::kAnnouncedUnlinkExcludesLeases))
     co_return false;

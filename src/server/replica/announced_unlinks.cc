@@ -57,6 +57,14 @@ std::vector<Key> AnnouncedUnlinks::ListCommitKeys(const Key& inode_key) const {
   return commit_keys;
 }
 
+std::vector<AnnouncedUnlink> AnnouncedUnlinks::ListUnlinks(Slot slot) const {
+  std::vector<AnnouncedUnlink> unlinks;
+  for (auto position = items_.lower_bound(std::string(kUnlinkRowPrefix) + MakeSlotPrefix(slot));
+       position != items_.end() && GetSlot(position->second.unlink.inode_key) == slot; ++position)
+    unlinks.push_back(position->second.unlink);
+  return unlinks;
+}
+
 void AnnouncedUnlinks::Erase(const AnnouncedUnlink& unlink) {
   const auto position = items_.find(MakeUnlinkRowKey(unlink));
   if (position == items_.end() || position->second.unlink.commit_clock > unlink.commit_clock ||

@@ -31,6 +31,7 @@ class AnnouncedUnlinks {
   void Add(const AnnouncedUnlink& unlink);
   // Has several elements only if the replica has copied another announcement of the inode from a peer.
   std::vector<Key> ListCommitKeys(const Key& inode_key) const;
+  std::vector<AnnouncedUnlink> ListUnlinks(Slot slot) const;
   // By the keys of their rows.
   const absl::btree_map<std::string, Item>& GetItems() const { return items_; }
   // Does nothing if a later announcement has raised the commit clock.

@@ -34,17 +34,19 @@ void LeaseTable::EvictExpired(size_t max_visit_count) {
                 });
 }
 
-Duration LeaseTable::Grant(const Key& key, HolderId holder) {
+Duration LeaseTable::Grant(const Key& key, HolderId holder, Duration max_duration) {
   EvictExpired(kEvictionsPerUse);
-  if (leases_.GetSize() >= kMaxLeasedKeyCount) return {};
+  if (leases_.GetSize() >= kMaxLeasedKeyCount || max_duration == Duration::zero()) return {};
   const TimePoint now = scheduler_.GetTime();
   Leases& leases = leases_.Touch(key, now);
   if (leases.waiting_change_count > 0) return {};
   if (leases.write_lease && leases.write_lease->holder == holder) leases.write_lease.reset();
-  const bool is_new = leases.expiry_by_holder.insert_or_assign(holder, now + duration_).second;
+  const Duration duration = std::min(duration_, max_duration);
+  const auto [lease, is_new] = leases.expiry_by_holder.try_emplace(holder, now);
+  lease->second = std::max(lease->second, now + duration);
   // A key that is always leased, such as the root, would otherwise remember every client that ever read it.
   if (is_new && std::has_single_bit(leases.expiry_by_holder.size())) EraseExpired(key, leases);
-  return duration_;
+  return duration;
 }
 
 void LeaseTable::Release(const Key& key, HolderId holder) {

@@ -22,8 +22,9 @@ class LeaseTable {
 
   LeaseTable(Scheduler& scheduler, Duration duration, std::function<void(HolderId, const Key&)> send_recall);
 
-  // Returns the duration of the lease, or zero if a change is waiting or the table is full.
-  Duration Grant(const Key& key, HolderId holder);
+  // Returns the duration of the lease, or zero if a change is waiting or the table is full. A grant
+  // never shortens the holder's earlier lease.
+  Duration Grant(const Key& key, HolderId holder, Duration max_duration = Duration::max());
   void Release(const Key& key, HolderId holder);
   // See AcceptRequest::requests_lease. Returns false where Grant would return zero.
   bool GrantWriteLease(const Key& key, HolderId holder, Duration duration, Version version,

@@ -112,6 +112,16 @@ void LockTable::Unlock(const UnlockRequest& request) {
   }
 }
 
+void LockTable::WithdrawWaiters(Slot slot) {
+  for (auto position = locks_.lower_bound({MakeSlotPrefix(slot), {}});
+       position != locks_.end() && GetSlot(position->first.first) == slot; ++position) {
+    for (LockWaiter& waiter : position->second.waiters) {
+      waiter.is_withdrawn = true;
+      waiter.woken.NotifyAll();
+    }
+  }
+}
+
 bool LockTable::IsLocked(const Key& key) const {
   if (locks_.empty()) return false;
   const auto position = locks_.find({key, kRoundLockScope});

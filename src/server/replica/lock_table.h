@@ -23,6 +23,8 @@ class LockTable {
   void Renew(const RenewLockRequest& request);
   // Also withdraws a request that still waits, which would otherwise hold the lock until it expires.
   void Unlock(const UnlockRequest& request);
+  // Ends the waits for the locks of the slot, without a turn.
+  void WithdrawWaiters(Slot slot);
   // A proposer holds or awaits the lock on the rounds of `key`.
   bool IsLocked(const Key& key) const;
   // Forgets the locks of clients that died while they held them.

@@ -25,9 +25,14 @@ Task<PageLeaseRequest::Reply> PageLeaseTable::GrantLeases(const PageLeaseRequest
     PageLeaseGrant& grant = reply.emplace_back();
     if (replica_.lost_keys.Contains(key)) continue;
     const RowPins pins = co_await replica_.records.LoadRows(key, KeyAccess::kRead);
+    const Slot slot = GetSlot(key);
+    if (!replica_.gates.IsOwned(slot)) continue;
     grant.version = GetContentVersion(LoadLeasedInode(replica_, key));
     grant.was_held = IsHeldBy(key, holder);
-    grant.nanoseconds = Grant(key, holder).count();
+    LeaseDeadlines& deadlines = replica_.lease_deadlines;
+    grant.nanoseconds =
+        Grant(key, holder, deadlines.LimitDuration(slot, replica_.timing.lease_duration)).count();
+    deadlines.RecordLease(slot, Duration(grant.nanoseconds));
   }
   co_return reply;
 }

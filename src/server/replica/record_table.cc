@@ -20,11 +20,14 @@ constexpr size_t kMaxCachedOrphanCount = 131072;
 
 }  // namespace
 
-RecordTable::RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing)
+RecordTable::RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing,
+                         SlotGates& gates, SlotTrackers& trackers)
     : scheduler_(scheduler),
       store_(store),
       identity_(identity),
       timing_(timing),
+      gates_(gates),
+      trackers_(trackers),
       audits_(scheduler, store),
       work_tables_(scheduler, store, identity),
       eviction_time_(scheduler.GetTime()) {
@@ -143,10 +146,14 @@ void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value
   if (value.IsOrphan() && !state.traits.is_orphan) ++created_orphan_count_;
   const bool is_successor = request.predecessor == state.version;
   if (!is_successor) state.chain_start = request.record.version;
-  const bool may_have_garbage = request.frees_blobs || (!is_successor && state.version.HasRecord());
+  bool may_have_garbage = request.frees_blobs || (!is_successor && state.version.HasRecord());
   const EncodedRecord record(request.record, value);
   const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(request.key, state, record.traits);
   std::vector<BlobId> replaced_pages = ListReplacedPages(request.key, state, value);
+  // An import may bring back the blobs that an earlier value has dropped, so no list of those may remain.
+  if (GetKind(request.key) == KeyKind::kInode &&
+      gates_.GetState(GetSlot(request.key)) == GateState::kImporting)
+    may_have_garbage |= !replaced_pages.empty() || audits_.Find(request.key);
   StoreRecord(request.key, state, record, ReplicaMask().set().reset(identity_.GetReplicaIndex()));
   work_tables_.GetTombstones().Flush();
   for (size_t index = 0; index < request.blobs.size(); ++index) {
@@ -229,6 +236,11 @@ void RecordTable::StoreRecord(const Key& key, KeyState& state, const EncodedReco
     UpdateShardForEntry(key, previous, record.traits);
   } else if (GetKind(key) == KeyKind::kGuard) {
     MergeShardChanges(key, {});
+  }
+  if (GetKind(key) == KeyKind::kSlotGate) {
+    gates_.HandleStoredGate(GetSlot(key), record.row);
+  } else {
+    trackers_.HandleStoredRecord(key, record);
   }
 }
 
@@ -350,6 +362,7 @@ void RecordTable::DropTombstones(const Row& row) {
     floor_ = std::max({floor_, state.promise, Ballot{identity_.GetEpoch(), horizon, 0}});
     work_tables_.GetTombstones().RecordDrop(key, row);
     record_store_.Erase(key, state);
+    trackers_.HandleDroppedTombstone(key);
     states_.Erase(key);
     if (horizon > identity_.GetMetadata().horizon) identity_.RaiseHorizon(horizon);
     return true;

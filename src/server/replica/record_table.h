@@ -1,5 +1,5 @@
 // A replica's registers. Storing a record also updates, in the same disk write, everything derived from it:
-// the work tables, the audit table and the shard summary.
+// the work tables, the audit table, the shard summary and the gates.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,6 +17,8 @@
 #include "server/replica/identity.h"
 #include "server/replica/key_state.h"
 #include "server/replica/record_store.h"
+#include "server/replica/slot_gates.h"
+#include "server/replica/slot_trackers.h"
 #include "server/replica/work_tables.h"
 #include "server/storage/store.h"
 
@@ -36,7 +38,8 @@ enum class KeyAccess : uint8_t {
 
 class RecordTable {
  public:
-  RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing);
+  RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing, SlotGates& gates,
+              SlotTrackers& trackers);
 
   KeyState& LoadState(const Key& key);
   Record LoadRecord(const Key& key);
@@ -120,6 +123,8 @@ class RecordTable {
   Store& store_;
   Identity& identity_;
   const Timing& timing_;
+  SlotGates& gates_;
+  SlotTrackers& trackers_;
   RecordStore record_store_{store_};
   AuditTable audits_;
   WorkTables work_tables_;

@@ -7,6 +7,7 @@
 #include "rpc/peak_delay.h"
 #include "server/replica/announced_unlinks.h"
 #include "server/replica/identity.h"
+#include "server/replica/lease_deadlines.h"
 #include "server/replica/lost_keys.h"
 #include "server/replica/record_table.h"
 #include "server/replica/set_space.h"
@@ -20,8 +21,11 @@ struct Replica {
   const Timing timing;
   Identity identity;
   PeakDelay queue_delay{scheduler, timing};  // Of the requests of clients.
-  RecordTable records{scheduler, store, identity, timing};
   LostKeys lost_keys{store};
+  SlotGates gates{scheduler, store, identity, lost_keys};
+  SlotTrackers trackers{scheduler};
+  LeaseDeadlines lease_deadlines{scheduler};
+  RecordTable records{scheduler, store, identity, timing, gates, trackers};
   AnnouncedUnlinks announced_unlinks{scheduler, store};
   SetSpace space{store};
   ReplicaCounters counters;

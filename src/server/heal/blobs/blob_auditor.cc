@@ -62,6 +62,12 @@ Task<> BlobAuditor::SweepTable(TaskGroup& audits, SweepMode mode) {
 
 Task<> BlobAuditor::AuditBatch(std::vector<Row> rows, TaskGroup& audits, SweepMode mode) {
   Replica& replica = context_.replica;
+  // The garbage of an import waits for its end. The source still has the blobs that a barrier would miss.
+  std::erase_if(rows, [&](const Row& row) {
+    return IsImporting(row.key) &&
+           (mode == SweepMode::kBarrier || replica.records.GetAudits().IsKnownComplete(row.key) ||
+            DecodeTrusted<AuditRow>(row.value).file_bytes == 0);
+  });
   const RowPins pins = co_await replica.records.PinRows(GetKeys(rows), KeyAccess::kChange);
   if (mode == SweepMode::kBackground) co_await FreeDeletedFiles(rows);
   const bool fetches_small_files = replica.HasSpaceForCopies() && !stream_.IsInUse();
@@ -177,9 +183,19 @@ Task<RowPins> BlobAuditor::PinFile(const Key& key) {
   return context_.replica.records.PinRows({&key, 1}, KeyAccess::kChange);
 }
 
-Task<> BlobAuditor::EraseBlobs(std::vector<std::string> blob_keys) {
+bool BlobAuditor::IsImporting(const Key& key) const {
+  return context_.replica.gates.GetState(GetSlot(key)) == GateState::kImporting;
+}
+
+bool BlobAuditor::MayEraseBlobs(const Key& key, MoveId move_id) const {
+  return !IsImporting(key) && context_.replica.gates.Get(GetSlot(key)).move_id == move_id;
+}
+
+Task<bool> BlobAuditor::EraseBlobs(const Key& key, MoveId move_id, std::vector<std::string> blob_keys) {
   const RowPins pins = co_await context_.replica.store.PinRows(Table::kBlobs, blob_keys);
+  if (!MayEraseBlobs(key, move_id)) co_return false;
   for (const std::string& blob_key : blob_keys) context_.replica.store.EraseBlob(blob_key);
+  co_return true;
 }
 
 Task<> BlobAuditor::CopyByKey(Key key) {
@@ -226,20 +242,23 @@ Task<Result<>> BlobAuditor::AuditInBackground(Key key, CopyMode mode) {
   const RowPins pins = co_await PinFile(key);
   AuditTable& table = context_.replica.records.GetAudits();
   const std::optional<AuditRow> row = table.Find(key);
+  // An audit that begins during an import has a version that the import may replace.
+  const MoveId move_id = context_.replica.gates.Get(GetSlot(key)).move_id - (IsImporting(key) ? 1 : 0);
   if (const std::optional<ReplacedPages> pages = table.FindReplacedPages(key); row && pages) {
     // Any later version is a successor, because another one would have marked the file for a full audit.
     if (MayFreeGarbage(key) && (context_.replica.records.LoadState(key).version > pages->version ||
                                 co_await WaitUntilChosen(key, pages->version))) {
       CountBranch("replaced pages freed without a full audit");
-      co_await EraseBlobs(MakeBlobKeys(key, pages->blob_ids));
-      table.Clear(key, *row);
+      if (co_await EraseBlobs(key, move_id, MakeBlobKeys(key, pages->blob_ids))) table.Clear(key, *row);
     }
   } else if (row) {
     Audit audit = co_await CopyReferencedBlobs(key, mode);
     bool has_no_garbage = !row->may_have_garbage;
-    if (!has_no_garbage && audit.has_all_pages && MayFreeGarbage(key)) {
+    if (!has_no_garbage && audit.has_all_pages && MayEraseBlobs(key, move_id) && MayFreeGarbage(key)) {
       has_no_garbage = co_await WaitUntilChosen(key, audit.version);
-      co_await (has_no_garbage ? FreeUnreferencedBlobs(audit) : FreeGarbageOfOvertakenAudit(audit));
+      co_await (has_no_garbage ? FreeUnreferencedBlobs(audit, move_id)
+                               : FreeGarbageOfOvertakenAudit(audit, move_id));
+      has_no_garbage &= MayEraseBlobs(key, move_id);
     }
     if (has_no_garbage && audit.has_all_blobs) table.Clear(key, *row);
     co_await WaitWhileFileChanges(audit);
@@ -292,7 +311,7 @@ Task<Result<>> BlobAuditor::CopyUntilComplete(Key key) {
 Task<bool> BlobAuditor::HasChosenBlobs(const Audit& audit) {
   RecordTable& records = context_.replica.records;
   if (records.IsKnownChosen(audit.key, audit.version)) co_return true;
-  const Result<SnapshotPointer> snapshot = co_await context_.GetSession().reader.Read(audit.key);
+  const Result<SnapshotPointer> snapshot = co_await context_.GetOwnRegisters().GetReader().Read(audit.key);
   if (records.IsKnownChosen(audit.key, audit.version)) co_return true;
   co_return snapshot &&
       ((*snapshot)->version == audit.version || (co_await AuditSnapshot(audit, **snapshot)).has_all_blobs);
@@ -306,16 +325,16 @@ Task<BlobAuditor::Audit> BlobAuditor::AuditSnapshot(const Audit& previous, const
   co_return audit;
 }
 
-Task<> BlobAuditor::FreeGarbageOfOvertakenAudit(const Audit& overtaken) {
+Task<> BlobAuditor::FreeGarbageOfOvertakenAudit(const Audit& overtaken, MoveId move_id) {
   RecordTable& records = context_.replica.records;
   if (records.LoadState(overtaken.key).version == overtaken.version) co_return;
   // A repair of the register would preempt the writers.
-  const Result<SnapshotPointer> snapshot =
-      co_await context_.GetSession().reader.Read(overtaken.key, {.is_optional = true, .only_polls = true});
+  const Result<SnapshotPointer> snapshot = co_await context_.GetOwnRegisters().GetReader().Read(
+      overtaken.key, {.is_optional = true, .only_polls = true});
   if (!snapshot) co_return;
   Audit audit = co_await AuditSnapshot(overtaken, **snapshot);
   if (audit.has_all_pages && records.LoadState(audit.key).version >= audit.version)
-    co_await FreeUnreferencedBlobs(audit);
+    co_await FreeUnreferencedBlobs(audit, move_id);
 }
 
 Task<Result<Extents>> BlobAuditor::LoadPage(const Audit& audit, const BlobId& page_id) {
@@ -411,7 +430,7 @@ Task<bool> BlobAuditor::WaitUntilChosen(const Key& key, Version version) {
   co_return replica.records.IsKnownChosen(key, version);
 }
 
-Task<> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
+Task<> BlobAuditor::FreeUnreferencedBlobs(Audit& audit, MoveId move_id) {
   Replica& replica = context_.replica;
   std::ranges::sort(audit.referenced_ids);
   for (KeyRange range{audit.key, GetPrefixEnd(audit.key)};;) {
@@ -422,8 +441,8 @@ Task<> BlobAuditor::FreeUnreferencedBlobs(Audit& audit) {
       return id.version <= audit.version &&
              !std::ranges::binary_search(audit.referenced_ids, id, {}, &BlobId::GetIdentity);
     });
-    co_await EraseBlobs(std::move(garbage_keys));
-    if (blob_keys.size() < kBatchSize) co_return;
+    if (!co_await EraseBlobs(audit.key, move_id, std::move(garbage_keys)) || blob_keys.size() < kBatchSize)
+      co_return;
     range.begin = GetSuccessorKey(blob_keys.back());
     co_await context_.scheduler.YieldIfStepOver();
   }

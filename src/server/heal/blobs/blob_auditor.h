@@ -69,7 +69,12 @@ class BlobAuditor {
   Task<> CopyByKey(Key key);
   // Each audit holds these pins throughout.
   Task<RowPins> PinFile(const Key& key);
-  Task<> EraseBlobs(std::vector<std::string> blob_keys);
+  // An import may bring back the blobs that a version without them has made garbage. So an audit erases none
+  // during an import, nor after another move has begun. `move_id` is that of the gate at the audit's start.
+  bool MayEraseBlobs(const Key& key, MoveId move_id) const;
+  bool IsImporting(const Key& key) const;
+  // Returns MayEraseBlobs.
+  Task<bool> EraseBlobs(const Key& key, MoveId move_id, std::vector<std::string> blob_keys);
   Task<> AuditCopiedFile(Key key);
   Task<> RunBarrierSweep();
   Task<Result<>> AuditInBackground(Key key, CopyMode mode);
@@ -87,12 +92,12 @@ class BlobAuditor {
   // Whether the version of the complete `audit` is chosen, or else the set's current one is complete here.
   Task<bool> HasChosenBlobs(const Audit& audit);
   Task<Audit> AuditSnapshot(const Audit& previous, const Snapshot& snapshot);
-  Task<> FreeGarbageOfOvertakenAudit(const Audit& overtaken);
+  Task<> FreeGarbageOfOvertakenAudit(const Audit& overtaken, MoveId move_id);
   Task<Result<Extents>> LoadPage(const Audit& audit, const BlobId& page_id);
   // Returns false if `version` is still not known to be chosen after a short wait.
   Task<bool> WaitUntilChosen(const Key& key, Version version);
   // REQUIRES: the audited version is chosen, and the audit has all pages.
-  Task<> FreeUnreferencedBlobs(Audit& audit);
+  Task<> FreeUnreferencedBlobs(Audit& audit, MoveId move_id);
 
   HealContext& context_;
   BlobCopier& copier_;

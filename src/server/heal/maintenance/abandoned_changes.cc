@@ -47,7 +47,8 @@ Task<> SettleAbandonedChanges(HealContext& context) {
       reload.Spawn(ReloadChanges(context, changes, boot_time));
     for (auto change = start_times.begin(); change != start_times.end() && !IsBehindPeer(context);) {
       const auto [key, start_time] = *change;
-      if (context.scheduler.GetTime() - start_time >= GetSettleDelay(context) + GetTurnDelay(replica, key))
+      if (context.scheduler.GetTime() - start_time >= GetSettleDelay(context) + GetTurnDelay(replica, key) &&
+          replica.gates.IsOwned(GetSlot(key)))
         co_await pool.StartTask(key, SettleChange(context, key));
       co_await context.scheduler.YieldIfStepOver();
       change = start_times.upper_bound(key);

@@ -45,7 +45,11 @@ class DeletionPacer {
 // A client has that long to report a file that it has open.
 bool IsDue(const HealContext& context, const Key& key, const UnsettledRow& row) {
   const Replica& replica = context.replica;
-  const TimePoint start_time = row.GetStartTime(replica.identity.GetBootId(), TimePoint::min());
+  if (!replica.gates.MayDeleteOrphans(GetSlot(key))) return false;
+  TimePoint start_time = row.GetStartTime(replica.identity.GetBootId(), TimePoint::min());
+  if (const StoredGate* stored = replica.gates.Find(GetSlot(key));
+      stored != nullptr && IsEnabled(SafetyRule::kOrphansHaveGracePeriod))
+    start_time = std::max(start_time, stored->collection_start_time);
   return row.is_orphan && context.quorum_clock.GetElapsedSince(start_time) >=
                               replica.timing.orphan_lifetime + GetTurnDelay(replica, key);
 }
@@ -61,12 +65,19 @@ Task<Result<>> DeleteOrPark(HealContext& context, Key key, OpenOrphans& open_orp
     open_orphans.Park(key);
     co_return {};
   }
+  // This set's reports say nothing about a slot that has left it meanwhile, also if it has returned.
+  const auto is_still_owner = [&, move_id = replica.gates.Get(GetSlot(key)).move_id] {
+    return (context.GetCluster().GetSetIndexOfKey(key) == replica.identity.GetSetIndex() &&
+            replica.gates.Get(GetSlot(key)).move_id == move_id) ||
+           !IsEnabled(SafetyRule::kCollectorIgnoresRedirect) ||
+           !IsEnabled(SafetyRule::kCollectorNeedsOwnedGate);
+  };
   CO_ASSIGN_OR_RETURN(const Value value, Decode<Value>(replica.records.LoadRecord(key).value));
   CO_ASSIGN_OR_RETURN(const bool is_kept, co_await IsKeptForRepair(context.GetSession(), key, value));
   // The session learns of a new membership later than this replica.
   const ReplicaMetadata& metadata = replica.identity.GetMetadata();
   if (is_kept || metadata.needs_repair_mark || AwaitsRepair(metadata.membership)) co_return {};
-  co_return co_await DeleteOrphan(context.GetSession(), key, value.GetLastAuthor());
+  co_return co_await DeleteOrphan(context.GetSession(), key, value.GetLastAuthor(), is_still_owner);
 }
 
 // A client that has waited for the end of an outage still needs the history from before it.

@@ -36,6 +36,8 @@ Task<> LockEvictor::SweepLockedFiles() {
   TaskGroup evictions(context_.scheduler);
   for (TableCursor cursor(replica.store, Table::kLockedFiles, kLockedFileBatchSize); !cursor.IsAtEnd();) {
     for (Row& row : co_await cursor.ReadBatch()) {
+      // The silence of a holder starts again when its slot arrives.
+      if (replica.gates.IsForeign(GetSlot(row.key))) continue;
       const RowPins pins = co_await context_.replica.records.LoadRows(row.key, KeyAccess::kRead);
       LockHolders expired_holders;
       for (LockHolder& holder : LoadHolders(row.key)) {

@@ -11,10 +11,11 @@ namespace mendfs {
 void SummaryMonitor::AddUnpublishedSets(FileId directory_id, std::vector<uint32_t>& set_indexes) {
   const TimePoint now = context_.scheduler.GetTime();
   const TimePoint min_time = GetMinPublicationTime();
+  sources_.resize(context_.GetCluster().GetSetCount());
   const Slot first_slot = GetSlot(MakeGuardKey(directory_id, 0));
   for (uint32_t index = 0; index < GetShardCount(directory_id); ++index) {
     const auto set_index =
-        static_cast<uint32_t>(context_.GetMap().GetSetIndex((first_slot + index) % kSlotCount));
+        static_cast<uint32_t>(context_.GetCluster().GetSetIndexOfSlot((first_slot + index) % kSlotCount));
     Source& source = sources_[set_index];
     source.use_time = now;
     if (!std::exchange(source.is_polled, true)) polls_.Spawn(PollSet(set_index));

@@ -2,6 +2,7 @@
 // set. A reader then takes the stamps from the shards on those sets. See journal/directory-stamps.md.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "server/heal/heal_context.h"
@@ -10,8 +11,7 @@ namespace mendfs {
 
 class SummaryMonitor {
  public:
-  explicit SummaryMonitor(HealContext& context)
-      : context_(context), sources_(context.GetMap().set_addresses.size()) {}
+  explicit SummaryMonitor(HealContext& context) : context_(context) {}
 
   // Inserts those sets of the directory's shards into the sorted `set_indexes`. Also starts or prolongs the
   // polling of all its sets, each of which is listed until its first reply.
@@ -34,7 +34,7 @@ class SummaryMonitor {
   Task<> PollSet(size_t set_index);
 
   HealContext& context_;
-  std::vector<Source> sources_;  // By set index.
+  std::deque<Source> sources_;  // By set index. It grows with the layout, while polls refer to its elements.
   TaskScope polls_;
 };
 

@@ -45,7 +45,7 @@ bool SummaryPublisher::HasVotingPeer() const {
 }
 
 size_t SummaryPublisher::GetDestination(const Key& key) const {
-  return context_.GetMap().GetSetIndex(GetSlot(MakeInodeKey(GetFileId(key))));
+  return context_.GetCluster().GetSetIndexOfKey(MakeInodeKey(GetFileId(key)));
 }
 
 Task<> SummaryPublisher::RunPass() {
@@ -57,21 +57,24 @@ Task<> SummaryPublisher::RunPass() {
   }
   if (IsEnabled(SafetyRule::kAbandonedRenameIsUnpublished)) co_await CountAbandonedRenames(*pass);
   pass->is_scan_complete = true;
-  for (size_t index = 0; index < context_.GetMap().set_addresses.size(); ++index)
+  for (size_t index = 0; index < context_.GetCluster().GetSetCount(); ++index)
     AdvancePublicationTime(index, *pass);
 }
 
 bool SummaryPublisher::CanPublish(const Key& guard_key, Pass& pass) {
-  if (!context_.IsInOwnSet(guard_key) || !IsCanonicalKey(guard_key)) {
+  // The destination of a move marks each shard that it imports.
+  const Slot slot = GetSlot(guard_key);
+  if (replica_.gates.CheckSlot(slot, {}) == Status::kWrongSet || !IsCanonicalKey(guard_key)) {
     marks_.StartPublication(guard_key);
     marks_.FinishPublication(guard_key);
     return false;
   }
   // A client could not read this shard either.
-  if (replica_.lost_keys.Contains(guard_key)) return false;
+  if (replica_.lost_keys.Contains(guard_key) || replica_.gates.IsForeign(slot)) return false;
   const size_t set_index = GetDestination(guard_key);
   const std::set<Key>& pending = pending_keys_[set_index];
-  if (pending.size() < kMaxPendingKeyCount && !pending.contains(guard_key)) return true;
+  if (replica_.gates.IsOwned(slot) && pending.size() < kMaxPendingKeyCount && !pending.contains(guard_key))
+    return true;
   ++pass.unpublished_counts[set_index];
   return false;
 }
@@ -82,7 +85,8 @@ Task<> SummaryPublisher::CountAbandonedRenames(Pass& pass) {
   const TimePoint max_time = pass.start_time - 2 * GetSettleDelay(context_);
   std::vector<Key> keys;
   for (const auto& [key, start_time] : start_times) {
-    if (start_time < max_time && GetKind(key) == KeyKind::kEntry) keys.push_back(key);
+    if (start_time < max_time && GetKind(key) == KeyKind::kEntry && !replica_.gates.IsForeign(GetSlot(key)))
+      keys.push_back(key);
   }
   for (const Key& key : keys) {
     if (IsBehindPeer(context_)) break;
@@ -97,7 +101,8 @@ Task<> SummaryPublisher::CountAbandonedRenames(Pass& pass) {
 // Reads the peers' lists, because only a chosen change may be published. Returns false without a quorum.
 Task<bool> SummaryPublisher::PublishBatch(std::vector<Key> keys, PassPointer pass) {
   const RowPins pins = co_await replica_.records.PinRows(keys, KeyAccess::kRead);
-  if (!replica_.identity.IsVoting()) co_return false;
+  const auto is_owned = [this](const Key& key) { return replica_.gates.IsOwned(GetSlot(key)); };
+  if (!replica_.identity.IsVoting() || !std::ranges::all_of(keys, is_owned)) co_return false;
   std::vector<ShardSummary> own_shards;
   for (const Key& key : keys) {
     marks_.StartPublication(key);

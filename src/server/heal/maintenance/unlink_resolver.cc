@@ -37,9 +37,13 @@ Task<> ResolveAnnouncedUnlinks(HealContext& context) {
       const auto [row_key, item] = *position;
       const Duration delay = GetSettleDelay(context) + GetTurnDelay(replica, item.unlink.inode_key);
       replica.records.EvictStates(kEvictionsPerUse);
-      if (co_await HasChosenRemoval(replica, item.unlink)) {
+      const Slot slot = GetSlot(item.unlink.inode_key);
+      const bool is_removed = replica.gates.IsOwned(slot) && co_await HasChosenRemoval(replica, item.unlink);
+      // The commit of a move follows the import of the announcements.
+      if (replica.gates.CheckSlot(slot, {}) == Status::kWrongSet ||
+          (is_removed && replica.gates.IsOwned(slot))) {
         replica.announced_unlinks.Erase(item.unlink);
-      } else if (context.scheduler.GetTime() - item.time >= delay) {
+      } else if (context.scheduler.GetTime() - item.time >= delay && replica.gates.IsOwned(slot)) {
         co_await pool.StartTask(row_key, ResolveUnlink(context, item.unlink));
       }
       co_await context.scheduler.YieldIfStepOver();

@@ -100,9 +100,8 @@ void UsageCounter::CountInode(std::string_view key, const ValueTraits& traits, i
 }
 
 void UsageCounter::UpdateOwnedSlots() {
-  const size_t set_index = context_.replica.identity.GetSetIndex();
   for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
-    const bool is_owned = context_.GetMap().GetInitialSetIndex(slot) == set_index;
+    const bool is_owned = !context_.replica.gates.IsForeign(slot);
     if (is_owned == owned_slots_[slot]) continue;
     owned_slots_[slot] = is_owned;
     slot_checksum_ += is_owned ? ComputeSlotChecksum(slot) : -ComputeSlotChecksum(slot);

@@ -56,7 +56,7 @@ Task<bool> InstallPage(HealContext& context, ServerConnection& source, const Han
   replica.identity.RaiseHorizon(std::min(reply.horizon, kMaxClock));
   for (const ScanRow& row : reply.page.rows) {
     const Result<Value> value = Decode<Value>(row.record.value);
-    if (!value || !context.IsInOwnSet(row.key) || !NeedsRecord(replica, row.key)) continue;
+    if (!value || !NeedsRecord(replica, row.key)) continue;
     if (value->new_blobs.empty() || !std::ranges::binary_search(reply.unchosen_keys, row.key)) {
       InstallRow(replica, row, *value);
     } else if (!co_await InstallUnchosenRow(context, source, row, *value)) {

@@ -70,10 +70,7 @@ class RangeCopy {
       : context_(context),
         sources_(std::move(sources)),
         progress_(LoadOrStartProgress(
-            replica_, {replica_.identity.GetEpoch(), static_cast<uint32_t>(sources_.size()), slots})) {
-    for (uint32_t slot = slots.begin; slot < slots.end; ++slot)
-      own_slots_[slot] = context.IsInOwnSet(MakeAllocatorKey(slot));
-  }
+            replica_, {replica_.identity.GetEpoch(), static_cast<uint32_t>(sources_.size()), slots})) {}
 
   // Returns the clock at the start of the copy.
   Task<Clock> Run() {
@@ -157,7 +154,7 @@ class RangeCopy {
     const bool may_skip_tombstones = had_empty_log_.all();
     std::optional<ReadRangeReply> first = co_await ReadSource(first_rank, range, {});
     if (!first || first->chunks.empty() || first->chunks.back().end != first->end) co_return nullptr;
-    auto page = std::make_shared<RangePage>(RangePage{.first = std::move(*first), .own_slots = own_slots_});
+    auto page = std::make_shared<RangePage>(RangePage{.first = std::move(*first)});
     if (sources_.size() > 1) {
       page->second = co_await ReadSource(1 - first_rank, {range.begin, page->first.end}, page->first.chunks);
       if (!page->second) co_return nullptr;
@@ -166,6 +163,7 @@ class RangeCopy {
     if (has_earlier_records_)
       page->local_rows = co_await replica_.records.GetRecordStore().Scan(range, SIZE_MAX, SIZE_MAX);
     page->lost_keys = replica_.lost_keys.List(range);
+    page->copies_gates = IsEnabled(SafetyRule::kLearnerCopiesGate);
     if (may_skip_tombstones) page->horizon = replica_.identity.GetMetadata().horizon;
     co_return page;
   }
@@ -173,7 +171,7 @@ class RangeCopy {
   // A rewrite carries blobs, and the holder of the version makes one too. Concurrent rewrites of a key
   // preempt each other, so most keys wait until the holder has finished.
   Task<Result<SnapshotPointer>> ReadDisputedKey(const Key& key) {
-    Reader& reader = context_.GetSession().reader;
+    Reader& reader = context_.GetOwnRegisters().GetReader();
     Result<SnapshotPointer> snapshot = co_await reader.Read(key, {.only_polls = true});
     if (!HasErrorCode(snapshot, EAGAIN)) co_return snapshot;
     while (rewrite_count_ >= kMaxConcurrentRewrites) co_await rewrite_finished_.Wait();
@@ -234,8 +232,7 @@ class RangeCopy {
   HealContext& context_;
   Replica& replica_ = context_.replica;
   std::vector<CopySource> sources_;
-  CopyProgress progress_;  // Includes `runs_`.
-  std::bitset<kSlotCount> own_slots_;
+  CopyProgress progress_;         // Includes `runs_`.
   std::bitset<2> had_empty_log_;  // By rank: the source's missed log for the other source has been empty.
   bool has_earlier_records_ = CountRecords(replica_.store) > 0;
   std::vector<RowRun> runs_;

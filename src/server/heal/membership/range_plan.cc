@@ -78,7 +78,7 @@ class Planner {
   }
 
   void AddKey(const RowView& row, Agreement agreement) {
-    if (GetSlot(row.key) >= kSlotCount || !page_.own_slots[GetSlot(row.key)] ||
+    if (GetSlot(row.key) >= kSlotCount || (GetKind(row.key) == KeyKind::kSlotGate && !page_.copies_gates) ||
         std::ranges::binary_search(page_.lost_keys, row.key, std::less(), &LostKey::key))
       return;
     ++plan_.key_count;
@@ -104,7 +104,8 @@ class Planner {
     const ValueTraits traits = GetTraits(value);
     const KeyKind kind = GetKind(row.key);
     // Whatever follows from an ingested record is stored before it, and so must be harmless without it.
-    if (has_local_row || traits.is_unsettled || traits.has_locks || kind == KeyKind::kGuard) {
+    if (has_local_row || traits.is_unsettled || traits.has_locks || kind == KeyKind::kGuard ||
+        kind == KeyKind::kSlotGate) {
       plan_.records.push_back({Key(row.key), std::move(record), std::move(value)});
       return;
     }

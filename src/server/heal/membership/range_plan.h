@@ -3,7 +3,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <bitset>
 #include <memory>
 #include <vector>
 
@@ -19,7 +18,7 @@ struct RangePage {
   std::optional<ReadRangeReply> second;  // Asked for the chunks of `first`. Empty with a sole source.
   std::vector<Row> local_rows;
   std::vector<LostKey> lost_keys;  // The learner's own, in key order.
-  std::bitset<kSlotCount> own_slots;
+  bool copies_gates = true;        // SafetyRule::kLearnerCopiesGate, which a repair thread cannot ask for.
   Clock horizon = 0;
 
   const Key& GetEnd() const { return second ? second->end : first.end; }

@@ -98,8 +98,6 @@ Task<Outcome<CatchUpReply>> CatchUpReceiver::InstallPage(const CatchUpRequest& r
   };
   std::optional<DecodedRecords> decoded = co_await ComputeOnRepairThread(replica.store, std::move(decode));
   if (!decoded) co_return tl::unexpected(Status::kMalformed);
-  if (!std::ranges::all_of(decoded->keys, [&](const Key& key) { return context_.IsInOwnSet(key); }))
-    co_return tl::unexpected(Status::kWrongSet);
   if (!co_await FetchMissingGuards(peer_index, std::move(decoded->guard_keys)))
     co_return tl::unexpected(Status::kBusy);
   Page page{peer_index,

@@ -225,10 +225,6 @@ Task<bool> DigestExchange::SendDigest(size_t peer_index, StateBatch& batch, std:
         sweep->skipped.push_back({batch.GetKey(target.index), state.version});
       return;
     }
-    if (!context_.IsInOwnSet(batch.GetKey(target.index))) {
-      batch.ClearPendingMark(target.index, state.version, peer_index);
-      return;
-    }
     request.items.push_back({batch.GetKey(target.index), state.version, state.IsChosen()});
     reported.push_back({target.index, target.version.HasRecord() ? target.version : state.version});
   };
@@ -298,8 +294,8 @@ Task<> DigestExchange::RepairLaggingKeys(Sweep& sweep) {
       continue;
     CountBranch("healer repairs an unchosen version");
     co_await repairs.WaitUntilBelow(kMaxConcurrentRepairs);
-    repairs.Spawn(context_.GetSession().proposer.Repair(batch.GetKey(target.index),
-                                                        context_.replica.identity.GetReplicaIndex()));
+    repairs.Spawn(context_.GetOwnRegisters().GetProposer().Repair(
+        batch.GetKey(target.index), context_.replica.identity.GetReplicaIndex()));
   }
   co_await repairs.WaitForAll();
   if (!co_await SendDigest(sweep.peer_index, batch, targets)) sweep.has_failed = true;

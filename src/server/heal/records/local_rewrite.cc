@@ -21,7 +21,7 @@ Task<bool> AcceptRewrite(HealContext& context, const Key& key, const Record& rec
   if (!blobs || identity.GetState() == ReplicaState::kDamaged || identity.IsStalled() ||
       ballot.epoch != identity.GetEpoch())
     co_return false;
-  if (GetKind(key) == KeyKind::kEntry) {
+  if (GetKind(key) == KeyKind::kEntry && !replica.gates.IsForeign(GetSlot(key))) {
     const Key guard_key = GetGuardKey(key);
     if (replica.lost_keys.Contains(guard_key) ||
         replica.records.LoadState(guard_key).traits.RefusesEntry(value))

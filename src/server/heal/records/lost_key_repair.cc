@@ -137,17 +137,16 @@ Task<> EraseBlobsOfLaterVersions(Replica& replica, const Key& key) {
 Task<> RestoreKey(HealContext& context, const LostKey& lost, std::vector<Key>& restored_keys) {
   Replica& replica = context.replica;
   const Key& key = lost.key;
-  if (!context.IsInOwnSet(key)) {
-    restored_keys.push_back(key);
-    co_return;
-  }
   const RowPins pins = co_await replica.records.PinRows({&key, 1}, KeyAccess::kChange);
-  const Ballot ballot = context.GetSession().proposer.MakeBallot(key);
+  const Ballot ballot = context.GetOwnRegisters().GetProposer().MakeBallot(key);
   const std::optional<PeerRecord> base = co_await PreparePeers(context, lost, ballot);
   if (!base || ballot.epoch != replica.identity.GetEpoch()) co_return;
-  const bool needs_vote = IsCounterKey(key) || (base->record.version.HasRecord() && !base->is_chosen);
+  const Slot slot = GetSlot(key);
+  const bool needs_margin = IsCounterKey(key) && (replica.gates.GetState(slot) != GateState::kMoved ||
+                                                  replica.lost_keys.Contains(MakeSlotGateKey(slot)));
+  const bool needs_vote = needs_margin || (base->record.version.HasRecord() && !base->is_chosen);
   if (needs_vote && !replica.identity.IsVoting()) co_return;
-  if (IsCounterKey(key)) {
+  if (needs_margin) {
     // After an accepted loss, the peer's count may be below numbers that are in use.
     const Value value = AddCounterMargin(context.scheduler, key, base->record);
     if (!co_await AcceptRewrite(context, key, {{ballot, 1}, Encode(value)}, value, ballot)) co_return;

@@ -58,8 +58,7 @@ class UndecidedKeyCopy {
     std::vector<KeyVersion> newer_keys;
     for (KeyVersion& each : std::exchange(keys, {})) {
       replica_.records.EvictStates(kEvictionsPerUse);
-      if (context_.IsInOwnSet(each.key) && replica_.records.LoadState(each.key).version < each.version)
-        newer_keys.push_back(std::move(each));
+      if (replica_.records.LoadState(each.key).version < each.version) newer_keys.push_back(std::move(each));
     }
     if (third_ == nullptr) {
       keys = std::move(newer_keys);
@@ -104,7 +103,7 @@ class UndecidedKeyCopy {
     if (replica_.lost_keys.Contains(key))
       co_return replica_.lost_keys.IsLossAccepted() ? Status::kOk : Status::kBusy;
     const RowPins pins = co_await replica_.records.PinRows({&key, 1}, KeyAccess::kChange);
-    const Ballot ballot = context_.GetSession().proposer.MakeBallot(key);
+    const Ballot ballot = context_.GetOwnRegisters().GetProposer().MakeBallot(key);
     const Outcome<ReadReply> promise =
         co_await CallPeer(holder_, PrepareRewriteRequest{.key = key, .rewrite_ballot = ballot});
     if (promise && (promise->is_chosen || !promise->record.version.HasRecord())) co_return Status::kOk;
@@ -124,7 +123,7 @@ class UndecidedKeyCopy {
   Task<> RepairOnPeers(const Key& key) {
     Signal repair_finished(context_.scheduler);
     const auto repair_key = [&]() -> Task<> {
-      std::ignore = co_await context_.GetSession().proposer.Repair(key);
+      std::ignore = co_await context_.GetOwnRegisters().GetProposer().Repair(key);
       repair_finished.NotifyAll();
     };
     TaskScope repair;

@@ -88,7 +88,7 @@ Task<Outcome<ReadReply>> HandlePrepareRewrite(Replica& replica, Acceptor& accept
   if (!IsCheckedPeer(replica.identity, request.peer)) co_return tl::unexpected(Status::kWrongEpoch);
   if (replica.lost_keys.Contains(request.key)) co_return tl::unexpected(Status::kBusy);
   const ReadRequest prepare{.key = request.key, .ballot = request.rewrite_ballot};
-  co_return co_await acceptor.Read(prepare, {});
+  co_return co_await acceptor.Read(prepare, {}, {.is_replication = true});
 }
 
 }  // namespace mendfs

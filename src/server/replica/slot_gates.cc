@@ -1,0 +1,117 @@
+#include "server/replica/slot_gates.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "base/codec.h"
+
+namespace mendfs {
+namespace {
+
+// The store's counter with a bit for each range of slots that has a gate. Unlike a row, it survives a salvage
+// of the index, and it spares a cluster that has moved nothing 16,384 lookups at each start.
+constexpr size_t kGateRangesCounter = 26;
+using GateRanges = std::bitset<64>;
+constexpr uint32_t kSlotsPerGateRange = kSlotCount / GateRanges().size();
+
+bool AllowsCollection(const SlotGate& gate) { return !gate.IsForeign() && !gate.keeps_orphans; }
+
+}  // namespace
+
+SlotGates::SlotGates(Scheduler& scheduler, Store& store, Identity& identity, const LostKeys& lost_keys)
+    : scheduler_(scheduler), store_(store), identity_(identity), lost_keys_(lost_keys) {
+  const GateRanges ranges(store_.GetCounter(kGateRangesCounter));
+  for (Slot slot = 0; ranges.any() && slot < kSlotCount; ++slot) {
+    if (!ranges[slot / kSlotsPerGateRange]) continue;
+    if (const std::optional<std::string> row = store_.Get(Table::kRecords, MakeSlotGateKey(slot)))
+      SetGate(slot, *row);
+  }
+}
+
+const StoredGate* SlotGates::Find(Slot slot) const {
+  const auto stored = stored_.find(slot);
+  return stored != stored_.end() ? &stored->second : nullptr;
+}
+
+SlotGate SlotGates::Get(Slot slot) const {
+  const StoredGate* stored = Find(slot);
+  return stored != nullptr
+             ? stored->gate
+             : SlotGate::MakeInitial(slot, identity_.GetSetIndex(), identity_.GetMetadata().set_count);
+}
+
+GateState SlotGates::GetState(Slot slot) const {
+  if (const StoredGate* stored = Find(slot)) return stored->gate.state;
+  return slot % identity_.GetMetadata().set_count == identity_.GetSetIndex() ? GateState::kOwned
+                                                                             : GateState::kMoved;
+}
+
+// A slot is not claimed again while it keeps its orphans.
+std::optional<SlotLocation> SlotGates::FindLocation(Slot slot) const {
+  const SlotGate gate = Get(slot);
+  if (gate.state == GateState::kMoved) return SlotLocation{slot, gate.other_set_index, gate.move_id};
+  if (gate.state == GateState::kImporting && gate.move_id > 0)
+    return SlotLocation{slot, gate.other_set_index, gate.move_id - 1};
+  if (gate.state == GateState::kOwned && gate.keeps_orphans)
+    return SlotLocation{slot, static_cast<uint32_t>(identity_.GetSetIndex()), gate.move_id};
+  return std::nullopt;
+}
+
+bool SlotGates::MayDeleteOrphans(Slot slot) const {
+  return (IsOwned(slot) || !IsEnabled(SafetyRule::kCollectorNeedsOwnedGate)) &&
+         (!Get(slot).keeps_orphans || !IsEnabled(SafetyRule::kOrphansHaveGracePeriod));
+}
+
+Clock SlotGates::GetHorizon(Slot slot) const {
+  const StoredGate* stored = IsEnabled(SafetyRule::kGateCarriesHorizon) ? Find(slot) : nullptr;
+  return std::max(identity_.GetMetadata().horizon, stored != nullptr ? stored->gate.horizon : 0);
+}
+
+Clock SlotGates::GetHandoverClock(Slot slot) const {
+  const StoredGate* stored = IsEnabled(SafetyRule::kGateCarriesHorizon) ? Find(slot) : nullptr;
+  return stored != nullptr ? std::max(stored->gate.horizon, stored->gate.handover_clock) : 0;
+}
+
+Status SlotGates::CheckSlot(Slot slot, RequestFlags flags, SafetyRule rule) const {
+  if (flags.is_replication) return Status::kOk;
+  if (lost_keys_.GetCount() > 0 && lost_keys_.Contains(MakeSlotGateKey(slot))) return Status::kBusy;
+  const GateState state = GetState(slot);
+  if (flags.import_move_id != 0) {
+    const bool is_current =
+        Get(slot).move_id == flags.import_move_id || !IsEnabled(SafetyRule::kImportChecksMoveId);
+    return state >= GateState::kMoved && is_current ? Status::kOk : Status::kStaleMove;
+  }
+  if (state == GateState::kOwned) return Status::kOk;
+  if (state != GateState::kImporting && Find(slot) != nullptr && !IsEnabled(rule)) return Status::kOk;
+  return state == GateState::kMoved ? Status::kWrongSet : Status::kPending;
+}
+
+// A gate without a valid state admits nothing.
+void SlotGates::SetGate(Slot slot, std::string_view row) {
+  const auto record = DecodeTrusted<Record>(row);
+  const Result<Value> value = Decode<Value>(record.value);
+  const SlotGate* gate = value ? value->FindGate() : nullptr;
+  StoredGate& stored = stored_[slot];
+  stored.gate =
+      gate != nullptr && gate->state <= GateState::kImporting ? *gate : SlotGate{.state = GateState::kMoved};
+  stored.version = record.version;
+  stored.change_time = scheduler_.GetTime();
+}
+
+void SlotGates::HandleStoredGate(Slot slot, std::string_view row) {
+  const GateRanges ranges(store_.GetCounter(kGateRangesCounter));
+  if (!ranges[slot / kSlotsPerGateRange])
+    store_.SetCounter(kGateRangesCounter, GateRanges(ranges).set(slot / kSlotsPerGateRange).to_ullong());
+  const SlotGate previous = Get(slot);
+  SetGate(slot, row);
+  StoredGate& stored = stored_[slot];
+  ++stored.change_count;
+  if (!AllowsCollection(previous) || previous.handover_clock != stored.gate.handover_clock)
+    stored.collection_start_time = stored.change_time;
+  // A refused proposer must see a clock that passes the gate, also if heal has brought it.
+  identity_.CoverClock(std::min(GetHandoverClock(slot), kMaxClock));
+  changed_.NotifyAll();
+  for (const auto& listener : listeners_) listener(slot);
+}
+
+}  // namespace mendfs

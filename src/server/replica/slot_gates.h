@@ -1,0 +1,77 @@
+// The gates that this replica has stored, and which requests they admit.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <vector>
+
+#include "base/test_hooks.h"
+#include "rpc/request_flags.h"
+#include "server/replica/identity.h"
+#include "server/replica/lost_keys.h"
+
+namespace mendfs {
+
+struct StoredGate {
+  SlotGate gate;
+  Version version;
+  TimePoint change_time;      // When `version` was stored, or the replica was opened.
+  uint64_t change_count = 0;  // Since the replica was opened.
+  // Since when the slot's orphans may be deleted. TimePoint::min() if that precedes the replica's start.
+  TimePoint collection_start_time = TimePoint::min();
+};
+
+class SlotGates {
+ public:
+  // Reads the gates from `store`.
+  SlotGates(Scheduler& scheduler, Store& store, Identity& identity, const LostKeys& lost_keys);
+
+  // Also for a slot without a record.
+  SlotGate Get(Slot slot) const;
+  GateState GetState(Slot slot) const;
+  // Returns null if the gate has no record.
+  const StoredGate* Find(Slot slot) const;
+  const absl::btree_map<Slot, StoredGate>& GetStored() const { return stored_; }
+  // The replica serves the ordinary requests for the slot.
+  bool IsOwned(Slot slot) const { return CheckSlot(slot, {}) == Status::kOk; }
+  // See SlotGate::IsForeign.
+  bool IsForeign(Slot slot) const { return GetState(slot) >= GateState::kMoved; }
+  // Returns nothing if the gate does not prove a location. A claim raises the move id of an owned gate.
+  std::optional<SlotLocation> FindLocation(Slot slot) const;
+  // The set has all reports of the slot's open files.
+  bool MayDeleteOrphans(Slot slot) const;
+  // The history of a key without a record is at or below it.
+  Clock GetHorizon(Slot slot) const;
+  // The ballots and observations of the slot's earlier owners are at or below it.
+  Clock GetHandoverClock(Slot slot) const;
+
+  // Returns kPending for a request that must wait until the gate changes. The result holds until the caller's
+  // next suspension. Without `rule`, a source ignores its gate.
+  Status CheckSlot(Slot slot, RequestFlags flags, SafetyRule rule = SafetyRule::kGateRefusesReads) const;
+  // The same, but the key of a gate passes.
+  Status CheckKey(std::string_view key, RequestFlags flags,
+                  SafetyRule rule = SafetyRule::kGateRefusesReads) const {
+    return GetKind(key) == KeyKind::kSlotGate ? Status::kOk : CheckSlot(GetSlot(key), flags, rule);
+  }
+  // Resumes when the gate of any slot has changed.
+  Waiter WaitForChange(TimePoint deadline) { return changed_.Wait(deadline); }
+
+  // `listener` is called within each change of a gate, which is not durable yet. It must store no record.
+  void AddListener(std::function<void(Slot)> listener) { listeners_.push_back(std::move(listener)); }
+  // For RecordTable. `row` is the encoded record.
+  void HandleStoredGate(Slot slot, std::string_view row);
+
+ private:
+  void SetGate(Slot slot, std::string_view row);
+
+  Scheduler& scheduler_;
+  Store& store_;
+  Identity& identity_;
+  const LostKeys& lost_keys_;
+  absl::btree_map<Slot, StoredGate> stored_;
+  std::vector<std::function<void(Slot)>> listeners_;
+  Signal changed_{scheduler_};
+};
+
+}  // namespace mendfs
