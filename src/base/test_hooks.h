@@ -95,7 +95,8 @@ enum class SafetyRule : uint8_t {
   kOwnershipEndsWithMove,           // A ballot that the source has promised overwrites a value elsewhere.
   kReportFollowsSlot,               // The new set of a slot deletes an open file.
   kSlotReleaseNeedsBarriers,        // The source erases a slot of which the destination lacks a copy.
-  kEpochFollowsSlot,  // A file whose creation has the source's epoch cannot be opened after the move.
+  kEpochFollowsSlot,     // A file whose creation has the source's epoch cannot be opened after the move.
+  kImageRespectsGuards,  // An unchosen name appears in a removed directory.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

@@ -115,6 +115,10 @@ struct Timing {
   Duration GetStableDuration() const { return replace_after / 3; }
   // A key counts as contended for this long after another proposer has delayed this one.
   Duration GetContentionWindow() const { return 2 * lock_duration; }
+  // The longest that the seal of a slot may last before its replicas end it. Only slow disks need that long.
+  Duration GetMaxSealTimeout() const { return 2 * round_timeout; }
+  // Each replica ends an overdue seal this long after the previous one.
+  Duration GetResolverStagger() const { return 2 * lock_duration / 5; }
   // A client stores the inode of its new file, and withdraws the predicted rename, after this long.
   Duration GetCreationSettleDelay() const { return ownership_lifetime / 2; }
   // A use of a directory this close to the end of its lease renews the lease in the background.

@@ -440,6 +440,15 @@ Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const ImportSlotSta
   return HandleImportSlotState(replica_, request);
 }
 
+Task<Outcome<MoveStatus>> Server::Handle(const Caller& /*caller*/, const GetMoveStatusRequest& /*request*/) {
+  co_return slot_mover_.GetStatus();
+}
+
+Task<Outcome<ListClosedSlotsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                            const ListClosedSlotsRequest& request) const {
+  co_return ListClosedSlots(heal_context_, request.slots);
+}
+
 void Server::MarkDamagedFile(const Key& key, uint64_t blob_bytes) {
   const uint64_t file_bytes = std::max(replica_.records.LoadState(key).traits.file_bytes, blob_bytes);
   replica_.records.GetAudits().Mark(key, file_bytes, /*may_have_garbage=*/false);

@@ -15,6 +15,7 @@
 #include "server/heal/maintenance/summary_writer.h"
 #include "server/heal/maintenance/usage_counter.h"
 #include "server/heal/membership/incomplete_log.h"
+#include "server/heal/moves/slot_mover.h"
 #include "server/heal/peer_monitor.h"
 #include "server/heal/records/catch_up_receiver.h"
 #include "server/heal/records/digest_exchange.h"
@@ -126,12 +127,9 @@ class Server {
   Task<Outcome<PollTrackerReply>> Handle(const Caller& caller, const PollTrackerRequest& request);
   Task<Outcome<int64_t>> Handle(const Caller& caller, const SetLeaseDeadlineRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const ImportSlotStateRequest& request);
-  template <typename RequestType>
-    requires kIsAnyOf<RequestType, GetMoveStatusRequest, ListClosedSlotsRequest>
-  static Task<Outcome<typename RequestType::Reply>> Handle(const Caller& /*caller*/,
-                                                           const RequestType& /*request*/) {
-    co_return tl::unexpected(Status::kUnknownRequest);
-  }
+  Task<Outcome<MoveStatus>> Handle(const Caller& caller, const GetMoveStatusRequest& request);
+  Task<Outcome<ListClosedSlotsRequest::Reply>> Handle(const Caller& caller,
+                                                      const ListClosedSlotsRequest& request) const;
   Task<Outcome<SlotMapReply>> Handle(const Caller& caller, const GetSlotMapRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const MergeSlotMapRequest& request);
   // For the requests of a Standby.
@@ -170,6 +168,7 @@ class Server {
   SummaryWriter summary_writer_{heal_context_};
   SummaryMonitor summary_monitor_{heal_context_};
   UsageCounter usage_counter_{heal_context_, digests_};
+  SlotMover slot_mover_{heal_context_};
   ReachabilityTable reachability_{replica_.scheduler, replica_.timing, rpc_server_, channels_};
   AbandonedAddresses abandoned_addresses_{replica_.store};
   RequestQueue request_queue_;

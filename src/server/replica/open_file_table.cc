@@ -298,10 +298,13 @@ void OpenFileTable::SaveBucketsOfFile(FileId file_id) {
 
 void OpenFileTable::ReplaceBucket(Client& client, const OpenFileBucket& bucket) {
   Bucket& current = client.buckets[bucket.index];
-  for (const FileId file_id : SubtractFileIds(bucket.file_ids, current.file_ids)) ++client_counts_[file_id];
+  for (const FileId file_id : SubtractFileIds(bucket.file_ids, current.file_ids)) {
+    if (++client_counts_[file_id] == 1) ++slot_file_counts_[file_id % kSlotCount];
+  }
   for (const FileId file_id : SubtractFileIds(current.file_ids, bucket.file_ids)) {
     if (--client_counts_[file_id] > 0) continue;
     client_counts_.erase(file_id);
+    if (const Slot slot = file_id % kSlotCount; --slot_file_counts_[slot] == 0) slot_file_counts_.erase(slot);
     if (handle_last_close) handle_last_close(file_id);
   }
   file_count_ += bucket.file_ids.size() - current.file_ids.size();

@@ -31,6 +31,7 @@ class OpenFileTable {
   Task<> Load();
 
   bool IsOpen(FileId file_id) const { return client_counts_.contains(file_id); }
+  bool HasOpenFile(Slot slot) const { return slot_file_counts_.contains(slot); }
   uint32_t CountOtherUsers(ClientId client_id, FileId file_id) const;
   // Takes the newer of `buckets`, and the newer sequence with its `silence`. Fails with kBusy at the limits.
   Outcome<BucketVersions> Merge(ClientId client_id, uint64_t sequence, Duration silence,
@@ -97,6 +98,7 @@ class OpenFileTable {
   absl::btree_map<ClientId, AggregateMember> aggregate_members_;  // Disjoint from clients_.
   TimePoint missed_exchange_time_ = TimePoint::min();
   absl::btree_map<FileId, uint32_t> client_counts_;
+  absl::btree_map<Slot, uint32_t> slot_file_counts_;        // Of the files in client_counts_.
   std::set<std::pair<ClientId, uint8_t>> unsaved_buckets_;  // With the index of the bucket.
   size_t file_count_ = 0;                                   // The sum of client_counts_.
   size_t aggregated_file_count_ = 0;                        // The part of it that aggregates hold.
