@@ -89,6 +89,7 @@ enum class SafetyRule : uint8_t {
   kCollectorIgnoresRedirect,        // The same.
   kOrphansHaveGracePeriod,          // The same.
   kGateIsCheckedAfterWait,          // A request that has waited passes a gate that was sealed meanwhile.
+  kRecoveredSetChecksGates,         // A slot has two owners after `server recover`.
   kUnlinksFollowSlot,               // A replaced file shows its old link count after a move.
   kShardChangesFollowSlot,          // A directory's times go back after a move.
   kRedirectKeepsAttempt,            // A change that the move has copied is applied again.

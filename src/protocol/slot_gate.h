@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/unknown_fields.h"
 #include "cluster/cluster_map.h"
@@ -35,6 +36,7 @@ struct SlotGate {
   bool keeps_orphans = false;
   bool needs_release = false;            // A kMoved set may still hold records of the slot.
   int64_t seal_timeout_nanoseconds = 0;  // After this long, the set's replicas abort or finish the seal.
+  MoveId arrival_move_id = 0;            // The latest move that has brought the slot to this set.
   UnknownFields unknown_fields;
 
   // The gate of a set that has no record of it.
@@ -45,6 +47,13 @@ struct SlotGate {
   }
 
   bool IsForeign() const { return state == GateState::kMoved || state == GateState::kImporting; }
+  // What the gate of the set `set_index` proves, chosen or not.
+  std::optional<SlotLocation> FindLocation(Slot slot, size_t set_index) const {
+    if (state == GateState::kMoved) return SlotLocation{slot, other_set_index, move_id};
+    if (state != GateState::kImporting)
+      return SlotLocation{slot, static_cast<uint32_t>(set_index), arrival_move_id};
+    return move_id > 0 ? std::optional(SlotLocation{slot, other_set_index, move_id - 1}) : std::nullopt;
+  }
 };
 
 }  // namespace mendfs

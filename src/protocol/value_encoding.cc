@@ -119,6 +119,7 @@ inline constexpr auto kFields<SlotGate> = std::tuple{
     Field{7, &SlotGate::keeps_orphans},
     Field{8, &SlotGate::needs_release},
     Field{9, &SlotGate::seal_timeout_nanoseconds},
+    Field{10, &SlotGate::arrival_move_id},
 };
 
 template <>

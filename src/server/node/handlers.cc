@@ -316,6 +316,8 @@ Task<Outcome<ReadBlobWindowRequest::Reply>> Server::Handle(const Caller& /*calle
 Task<Outcome<EmptyReply>> Server::Handle(const Caller& /*caller*/, const HealBarrierRequest& request) {
   // An accepted proposal may still replace a member.
   const ReplicaMetadata& metadata = replica_.identity.GetMetadata();
+  // A source must not release a slot whose import this set may have lost.
+  if (replica_.gates.AreUnverified()) co_return tl::unexpected(Status::kBusy);
   if (!replica_.lost_keys.IsEmpty() || metadata.vote.accepted) co_return tl::unexpected(Status::kBusy);
   // The lost blobs of such a segment have no audit yet.
   if (request.stage == HealStage::kBlobs && replica_.store.GetStatistics().damaged_segment_count > 0)

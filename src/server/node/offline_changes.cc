@@ -9,6 +9,12 @@
 namespace mendfs {
 namespace {
 
+// RecoverGates advances those of the slots whose arrival the store lacks.
+std::vector<Key> ListOwnCounterKeys(Store& store, const ReplicaMetadata& metadata) {
+  return ListCounterKeys(
+      [&](Slot slot) { return LoadSlotGate(store, metadata, slot).state != GateState::kMoved; });
+}
+
 // For a store that all other members will copy, so no peer needs a mark.
 void AdvanceCounter(Scheduler& scheduler, Store& store, const Key& key, const Ballot& ballot) {
   const std::optional<std::string> row = store.Get(Table::kRecords, key);
@@ -24,7 +30,7 @@ void ProposeCounterMargins(Scheduler& scheduler, Store& store, const NodeOptions
   const Ballot ballot{replica.identity.GetEpoch(), replica.identity.GetClock().Tick(),
                       scheduler.DrawRandom()};
   replica.identity.CoverClock(ballot.clock);
-  for (const Key& key : ListCounterKeys(options.cluster_map, replica.identity.GetSetIndex())) {
+  for (const Key& key : ListOwnCounterKeys(store, metadata)) {
     KeyState& state = replica.records.LoadState(key);
     if (replica.lost_keys.Contains(key) || ballot <= state.promise) continue;
     const Value value = AddCounterMargin(scheduler, key, replica.records.LoadRecord(key));
@@ -99,7 +105,6 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
                              std::optional<std::array<size_t, 2>> peer_server_indexes) {
   ASSIGN_OR_RETURN(ReplicaMetadata metadata, LoadMetadata(store, options.cluster_map, options.server_index));
   RETURN_IF_ERROR(CheckSurvivor(store, metadata));
-  const size_t set_index = metadata.member_index / kReplicaCount;
   auto& members = metadata.membership.members;
   // A retired server takes its index back.
   if (metadata.IsRetired())
@@ -131,8 +136,7 @@ Result<> DeclareSoleSurvivor(Scheduler& scheduler, Store& store, const NodeOptio
     metadata.horizon = std::max(metadata.horizon, metadata.ceiling);
     metadata.has_old_blobs = true;
   }
-  for (const Key& key : ListCounterKeys(options.cluster_map, set_index))
-    AdvanceCounter(scheduler, store, key, ballot);
+  for (const Key& key : ListOwnCounterKeys(store, metadata)) AdvanceCounter(scheduler, store, key, ballot);
   AbandonedAddresses(store).RecordLostPeers(metadata, options.cluster_map);
   SaveMetadata(store, metadata);
   return {};

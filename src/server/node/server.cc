@@ -9,6 +9,7 @@
 #include "server/heal/membership/abandoned_proposals.h"
 #include "server/heal/membership/admission.h"
 #include "server/heal/membership/adopted_address.h"
+#include "server/heal/membership/gate_recovery.h"
 #include "server/heal/membership/handover.h"
 #include "server/heal/membership/lagging_peer.h"
 #include "server/heal/open_file_exchange.h"
@@ -89,6 +90,7 @@ Task<> Server::RunHealers() {
   co_await replica_.announced_unlinks.Load();
   co_await AdmitReplica(heal_context_, peer_monitor_, log_verifier_, blob_copier_);
   replica_.store.ForbidBlockingReads();
+  tasks_.Spawn(RecoverGates(heal_context_));
   tasks_.Spawn(digests_.ReportDeferredKeys());
   tasks_.Spawn(RestoreRemainingLostKeys(heal_context_, peer_monitor_));
   tasks_.Spawn(TakeOverInheritedKeys(heal_context_, peer_monitor_));

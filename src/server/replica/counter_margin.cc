@@ -16,17 +16,22 @@ constexpr uint64_t kMoveSequenceMargin = uint64_t{1} << 40U;
 
 bool IsCounterKey(const Key& key) { return GetKind(key) == KeyKind::kAllocator || key == MakeMoveLockKey(); }
 
-std::vector<Key> ListCounterKeys(const ClusterMap& map, size_t set_index) {
+std::vector<Key> ListCounterKeys(absl::FunctionRef<bool(Slot)> is_included) {
   std::vector<Key> keys = {MakeMoveLockKey()};
   for (size_t slot = 0; slot < kAllocatorCount; ++slot)
     keys.push_back(MakeAllocatorKey(static_cast<Slot>(slot)));
-  std::erase_if(keys, [&](const Key& key) { return map.GetSetIndex(GetSlot(key)) != set_index; });
+  std::erase_if(keys, [&](const Key& key) { return !is_included(GetSlot(key)); });
   return keys;
 }
 
 Value AddCounterMargin(Scheduler& scheduler, const Key& key, const Record& record) {
   Value value = record.version.HasRecord() ? Decode<Value>(record.value).value_or(Value{}) : Value{};
-  uint64_t& count = value.GetOrCreate<Counter>().count;
+  AddCounterMargin(scheduler, key, value.GetOrCreate<Counter>());
+  return value;
+}
+
+void AddCounterMargin(Scheduler& scheduler, const Key& key, Counter& counter) {
+  uint64_t& count = counter.count;
   // The variable parts separate two restorations of one backup.
   if (GetKind(key) == KeyKind::kAllocator) {
     const uint64_t margin = kAllocatorMargin + scheduler.DrawRandom() % kAllocatorMargin;
@@ -35,7 +40,6 @@ Value AddCounterMargin(Scheduler& scheduler, const Key& key, const Record& recor
     const uint64_t wall_time = std::max<WallTime>(scheduler.GetWallTime(), 0);
     count = std::max(count + kMoveSequenceMargin, wall_time);
   }
-  return value;
 }
 
 }  // namespace mendfs

@@ -16,7 +16,21 @@ constexpr uint32_t kSlotsPerGateRange = kSlotCount / GateRanges().size();
 
 bool AllowsCollection(const SlotGate& gate) { return !gate.IsForeign() && !gate.keeps_orphans; }
 
+// A gate without a valid state admits nothing.
+SlotGate DecodeGate(const Record& record) {
+  const Result<Value> value = Decode<Value>(record.value);
+  const SlotGate* gate = value ? value->FindGate() : nullptr;
+  return gate != nullptr && gate->state <= GateState::kImporting ? *gate
+                                                                 : SlotGate{.state = GateState::kMoved};
+}
+
 }  // namespace
+
+SlotGate LoadSlotGate(Store& store, const ReplicaMetadata& metadata, Slot slot) {
+  const std::optional<std::string> row = store.Get(Table::kRecords, MakeSlotGateKey(slot));
+  return row ? DecodeGate(DecodeTrusted<Record>(*row))
+             : SlotGate::MakeInitial(slot, metadata.member_index / kReplicaCount, metadata.set_count);
+}
 
 SlotGates::SlotGates(Scheduler& scheduler, Store& store, Identity& identity, const LostKeys& lost_keys)
     : scheduler_(scheduler), store_(store), identity_(identity), lost_keys_(lost_keys) {
@@ -46,17 +60,6 @@ GateState SlotGates::GetState(Slot slot) const {
                                                                              : GateState::kMoved;
 }
 
-// A slot is not claimed again while it keeps its orphans.
-std::optional<SlotLocation> SlotGates::FindLocation(Slot slot) const {
-  const SlotGate gate = Get(slot);
-  if (gate.state == GateState::kMoved) return SlotLocation{slot, gate.other_set_index, gate.move_id};
-  if (gate.state == GateState::kImporting && gate.move_id > 0)
-    return SlotLocation{slot, gate.other_set_index, gate.move_id - 1};
-  if (gate.state == GateState::kOwned && gate.keeps_orphans)
-    return SlotLocation{slot, static_cast<uint32_t>(identity_.GetSetIndex()), gate.move_id};
-  return std::nullopt;
-}
-
 bool SlotGates::MayDeleteOrphans(Slot slot) const {
   return (IsOwned(slot) || !IsEnabled(SafetyRule::kCollectorNeedsOwnedGate)) &&
          (!Get(slot).keeps_orphans || !IsEnabled(SafetyRule::kOrphansHaveGracePeriod));
@@ -74,6 +77,7 @@ Clock SlotGates::GetHandoverClock(Slot slot) const {
 
 Status SlotGates::CheckSlot(Slot slot, RequestFlags flags, SafetyRule rule) const {
   if (flags.is_replication) return Status::kOk;
+  if (is_unverified_) return Status::kBusy;
   if (lost_keys_.GetCount() > 0 && lost_keys_.Contains(MakeSlotGateKey(slot))) return Status::kBusy;
   const GateState state = GetState(slot);
   if (flags.import_move_id != 0) {
@@ -86,14 +90,10 @@ Status SlotGates::CheckSlot(Slot slot, RequestFlags flags, SafetyRule rule) cons
   return state == GateState::kMoved ? Status::kWrongSet : Status::kPending;
 }
 
-// A gate without a valid state admits nothing.
 void SlotGates::SetGate(Slot slot, std::string_view row) {
   const auto record = DecodeTrusted<Record>(row);
-  const Result<Value> value = Decode<Value>(record.value);
-  const SlotGate* gate = value ? value->FindGate() : nullptr;
   StoredGate& stored = stored_[slot];
-  stored.gate =
-      gate != nullptr && gate->state <= GateState::kImporting ? *gate : SlotGate{.state = GateState::kMoved};
+  stored.gate = DecodeGate(record);
   stored.version = record.version;
   stored.change_time = scheduler_.GetTime();
 }

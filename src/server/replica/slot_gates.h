@@ -22,6 +22,9 @@ struct StoredGate {
   TimePoint collection_start_time = TimePoint::min();
 };
 
+// For an offline command.
+SlotGate LoadSlotGate(Store& store, const ReplicaMetadata& metadata, Slot slot);
+
 class SlotGates {
  public:
   // Reads the gates from `store`.
@@ -37,8 +40,9 @@ class SlotGates {
   bool IsOwned(Slot slot) const { return CheckSlot(slot, {}) == Status::kOk; }
   // See SlotGate::IsForeign.
   bool IsForeign(Slot slot) const { return GetState(slot) >= GateState::kMoved; }
-  // Returns nothing if the gate does not prove a location. A claim raises the move id of an owned gate.
-  std::optional<SlotLocation> FindLocation(Slot slot) const;
+  std::optional<SlotLocation> FindLocation(Slot slot) const {
+    return Get(slot).FindLocation(slot, identity_.GetSetIndex());
+  }
   // The set has all reports of the slot's open files.
   bool MayDeleteOrphans(Slot slot) const;
   // The history of a key without a record is at or below it.
@@ -57,6 +61,10 @@ class SlotGates {
   // Resumes when the gate of any slot has changed.
   Waiter WaitForChange(TimePoint deadline) { return changed_.Wait(deadline); }
 
+  // Unverified gates admit only replication. See server/heal/membership/gate_recovery.h.
+  void SetUnverified(bool is_unverified) { is_unverified_ = is_unverified; }
+  bool AreUnverified() const { return is_unverified_; }
+
   // `listener` is called within each change of a gate, which is not durable yet. It must store no record.
   void AddListener(std::function<void(Slot)> listener) { listeners_.push_back(std::move(listener)); }
   // For RecordTable. `row` is the encoded record.
@@ -69,6 +77,7 @@ class SlotGates {
   Store& store_;
   Identity& identity_;
   const LostKeys& lost_keys_;
+  bool is_unverified_ = false;
   absl::btree_map<Slot, StoredGate> stored_;
   std::vector<std::function<void(Slot)>> listeners_;
   Signal changed_{scheduler_};

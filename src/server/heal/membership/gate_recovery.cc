@@ -1,0 +1,228 @@
+#include "server/heal/membership/gate_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "base/task_group.h"
+#include "base/test_hooks.h"
+#include "client/health/pending_repair.h"
+#include "rpc/call.h"
+#include "server/replica/counter_margin.h"
+
+namespace mendfs {
+namespace {
+
+constexpr size_t kMaxConcurrentGateChecks = 128;
+
+// Each step compares a chosen gate with locations that were known before it was read. A location is a fact
+// about the past, so a gate that contradicts one has been rolled back, also while other moves are running.
+class GateRecovery {
+ public:
+  explicit GateRecovery(HealContext& context) : context_(context) {}
+
+  Task<Result<>> Run() {
+    for (size_t set_index = 0; set_index < cluster_.GetSetCount(); ++set_index) {
+      if (set_index != own_index_ && !cluster_.map.IsSetRemoved(set_index))
+        CO_RETURN_IF_ERROR(co_await FetchSlotMap(set_index));
+    }
+    if (cluster_.LacksSets()) co_return MakeError(EAGAIN, "a slot is on a set that the layout lacks");
+    std::vector<SlotLocation> locations;
+    TaskGroup checks(context_.scheduler);
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      if (!MayBeOutdated(slot)) continue;
+      co_await checks.WaitUntilBelow(kMaxConcurrentGateChecks);
+      checks.Spawn(RecoverGate(slot, locations));
+    }
+    CO_RETURN_IF_ERROR(co_await checks.Join());
+    // This replica may not have stored a rewrite yet.
+    for (const SlotLocation& location : locations) {
+      if (HasMissedDeparture(context_.replica.gates.Get(location.slot), location))
+        co_return MakeError(EAGAIN, "it lacks the current gate of slot {}", location.slot);
+    }
+    co_return {};
+  }
+
+ private:
+  // A replica's map has the locations that its gates prove.
+  Task<Result<>> FetchSlotMap(size_t set_index) {
+    Call call(cluster_.GetSet(set_index), cluster_.MakeSlotMapRequest());
+    if (!co_await call.GatherQuorum({.initial_count = kReplicaCount}))
+      co_return MakeError(EROFS, "set {} has no quorum", set_index);
+    for (const std::optional<SlotMapReply>& reply : call.replies) {
+      if (reply) cluster_.MergeSlotMapReply(*reply);
+    }
+    co_return {};
+  }
+
+  SlotLocation GetLocation(Slot slot) const { return cluster_.GetSlotMap().GetLocation(slot); }
+
+  static bool IsClaimed(const SlotGate& gate) {
+    return !gate.IsForeign() && gate.move_id > gate.arrival_move_id;
+  }
+
+  // The slot has left the set since `gate`.
+  bool HasMissedDeparture(const SlotGate& gate, const SlotLocation& location) const {
+    return location.set_index != own_index_ && gate.state != GateState::kMoved &&
+           gate.move_id <= location.move_id;
+  }
+
+  bool HasMissedArrival(const SlotGate& gate, const SlotLocation& location) const {
+    return location.set_index == own_index_ && gate.IsForeign() && gate.move_id <= location.move_id;
+  }
+
+  // A further move could get an id that has been used.
+  bool HasMissedClaim(const SlotGate& gate, const SlotLocation& location) const {
+    return location.set_index == own_index_ && !gate.IsForeign() && gate.move_id < location.move_id;
+  }
+
+  bool MayBeOutdated(Slot slot) const {
+    const SlotGate gate = context_.replica.gates.Get(slot);
+    const SlotLocation location = GetLocation(slot);
+    return IsClaimed(gate) || HasMissedDeparture(gate, location) || HasMissedArrival(gate, location) ||
+           HasMissedClaim(gate, location);
+  }
+
+  SetRegisters& GetRegisters(size_t set_index) {
+    if (set_index == own_index_) return context_.GetOwnRegisters();
+    return registers_.try_emplace(set_index, cluster_, set_index, RequestFlags{.is_replication = true})
+        .first->second;
+  }
+
+  // Returns the chosen gate. Writes it in any case, which decides a version that only one replica has, and
+  // brings it to this replica.
+  Task<Result<SlotGate>> RewriteGate(size_t set_index, Slot slot,
+                                     std::function<void(SlotGate&)> change = {}) {
+    SlotGate gate;
+    const auto change_value = [&](Proposal& proposal) -> Result<> {
+      const SlotGate* stored = proposal.GetValue().FindGate();
+      gate = stored != nullptr ? *stored
+                               : SlotGate::MakeInitial(slot, set_index, cluster_.map.GetInitialSetCount());
+      if (change) change(gate);
+      proposal.Modify().content = gate;
+      return {};
+    };
+    CO_RETURN_IF_ERROR(co_await GetRegisters(set_index).Update(MakeSlotGateKey(slot), change_value));
+    if (const std::optional<SlotLocation> location = gate.FindLocation(slot, set_index))
+      cluster_.MergeSlotLocation(*location);
+    co_return gate;
+  }
+
+  // Appends the location that the gate agrees with.
+  Task<Result<>> RecoverGate(Slot slot, std::vector<SlotLocation>& locations) {
+    SlotLocation location = GetLocation(slot);
+    CO_ASSIGN_OR_RETURN(const SlotGate own_gate, co_await RewriteGate(own_index_, slot));
+    // The lost state may have committed this move, and have begun to open its destination.
+    if (IsClaimed(own_gate) && own_gate.other_set_index < cluster_.GetSetCount() &&
+        !cluster_.map.IsSetRemoved(own_gate.other_set_index))
+      CO_RETURN_IF_ERROR(co_await RewriteGate(own_gate.other_set_index, slot));
+    if (HasMissedArrival(own_gate, location)) CO_RETURN_IF_ERROR(co_await ChooseOwner(location));
+    location = GetLocation(slot);
+    locations.push_back(location);
+    CO_RETURN_IF_ERROR(co_await RewriteGate(own_index_, slot, [&](SlotGate& gate) {
+      if (HasMissedDeparture(gate, location)) {
+        CountBranch("recovered set closes a slot that has left it");
+        gate.state = GateState::kMoved;
+        gate.move_id = location.move_id;
+        gate.other_set_index = location.set_index;
+        gate.needs_release = true;
+      } else if (HasMissedClaim(gate, location)) {
+        // The location may come from the import of the next move.
+        gate.state = GateState::kOwned;
+        gate.move_id = location.move_id + 1;
+        gate.keeps_orphans = false;
+      }
+    }));
+    co_return {};
+  }
+
+  // A source that has not released the slot has all of its old files, of which this set may lack any. So does
+  // one that has been rolled back too.
+  static bool HoldsRecords(const SlotGate& gate, const SlotLocation& location) {
+    if (gate.state == GateState::kMoved) return gate.needs_release && gate.move_id == location.move_id;
+    return gate.state == GateState::kOwned && gate.move_id < location.move_id;
+  }
+
+  // For a slot that has arrived in a state that this set has lost.
+  Task<Result<>> ChooseOwner(SlotLocation location) {
+    const Slot slot = location.slot;
+    size_t owner_index = own_index_;
+    for (const size_t set_index : cluster_.map.ListRemainingSetIndexes()) {
+      if (set_index == own_index_) continue;
+      CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                          co_await GetRegisters(set_index).Read(MakeSlotGateKey(slot)));
+      const SlotGate* stored = snapshot->value.FindGate();
+      const SlotGate gate = stored != nullptr
+                                ? *stored
+                                : SlotGate::MakeInitial(slot, set_index, cluster_.map.GetInitialSetCount());
+      if (const std::optional<SlotLocation> known = gate.FindLocation(slot, set_index))
+        cluster_.MergeSlotLocation(*known);
+      if (HoldsRecords(gate, location)) owner_index = set_index;
+    }
+    // A move that was still opening this set has done so before its source's gate became kMoved.
+    CO_ASSIGN_OR_RETURN(const SlotGate own_gate, co_await RewriteGate(own_index_, slot));
+    if (GetLocation(slot) != location) co_return MakeError(EAGAIN, "slot {} has moved meanwhile", slot);
+    if (!HasMissedArrival(own_gate, location)) co_return {};
+    CO_RETURN_IF_ERROR(co_await AdvanceCounters(owner_index, slot));
+    const bool is_own = owner_index == own_index_;
+    CO_ASSIGN_OR_RETURN(const SlotGate opened, co_await RewriteGate(owner_index, slot, [&](SlotGate& gate) {
+                          if (!(is_own ? HasMissedArrival(gate, location) : HoldsRecords(gate, location)))
+                            return;
+                          gate.state = GateState::kOwned;
+                          gate.move_id = gate.arrival_move_id = location.move_id + (is_own ? 0 : 1);
+                          gate.horizon = gate.handover_clock = cluster_.clock.Tick();
+                          gate.keeps_orphans = gate.needs_release = false;
+                        }));
+    if (opened.IsForeign()) co_return MakeError(EAGAIN, "the gate of slot {} has changed meanwhile", slot);
+    CountBranch(is_own ? "recovered set opens a slot that had arrived" : "recovered set returns a slot");
+    spdlog::warn("this set has lost the arrival of slot {}; set {} serves it with the records that it has",
+                 slot, owner_index);
+    co_return {};
+  }
+
+  // The lost state may have handed out further numbers.
+  Task<Result<>> AdvanceCounters(size_t set_index, Slot slot) {
+    for (const Key& key : ListCounterKeys([&](Slot each) { return each == slot; })) {
+      CO_RETURN_IF_ERROR(co_await GetRegisters(set_index).Update(key, [&](Proposal& proposal) -> Result<> {
+        AddCounterMargin(context_.scheduler, key, proposal.Modify().GetOrCreate<Counter>());
+        return {};
+      }));
+    }
+    co_return {};
+  }
+
+  HealContext& context_;
+  ClusterClient& cluster_ = context_.GetSession().cluster;
+  size_t own_index_ = context_.replica.identity.GetSetIndex();
+  std::map<size_t, SetRegisters> registers_;  // Of the other sets.
+};
+
+bool HasGrown(HealContext& context) {
+  const ClusterClient& cluster = context.GetCluster();
+  return cluster.map.layout_version > 0 || cluster.GetSetCount() > cluster.map.GetInitialSetCount() ||
+         cluster.GetSlotMap().GetVersion() > 0 || !context.replica.gates.GetStored().empty();
+}
+
+}  // namespace
+
+Task<> RecoverGates(HealContext& context) {
+  Replica& replica = context.replica;
+  const ReplicaMetadata& metadata = replica.identity.GetMetadata();
+  const auto awaits_repair = [&] { return metadata.needs_repair_mark || AwaitsRepair(metadata.membership); };
+  // A backup may precede the first layout.
+  while (awaits_repair() && !HasGrown(context)) co_await context.GetCluster().map_changed.Wait();
+  if (!awaits_repair() || !IsEnabled(SafetyRule::kRecoveredSetChecksGates)) co_return;
+  replica.gates.SetUnverified(true);
+  spdlog::info("this set awaits `repair`, so this server serves no slot until it has asked all other sets");
+  for (std::string logged_cause;;) {
+    const Result<> result = co_await GateRecovery(context).Run();
+    if (result) break;
+    if (const std::string cause = FormatError(result.error()); std::exchange(logged_cause, cause) != cause)
+      spdlog::warn("this server serves no slot yet: {}", cause);
+    co_await context.scheduler.Sleep(replica.timing.digest_interval);
+  }
+  replica.gates.SetUnverified(false);
+  spdlog::info("the gates of this set agree with the other sets");
+}
+
+}  // namespace mendfs

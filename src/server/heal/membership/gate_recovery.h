@@ -1,0 +1,13 @@
+// `server recover` and `server adopt` can return a gate to an earlier state, which would give its slot two
+// owners or none. A replica that starts while its set awaits `repair` therefore serves no slot of a grown
+// cluster until it has compared the set's gates with the slot maps of all other sets.
+#pragma once
+
+#include "server/heal/heal_context.h"
+
+namespace mendfs {
+
+// Must start in the turn in which the replica begins to vote.
+Task<> RecoverGates(HealContext& context);
+
+}  // namespace mendfs
