@@ -330,6 +330,14 @@ Result<> ApplyLayout(Config& config, std::string_view encoded_layout) {
   return {};
 }
 
+Result<> CheckConfig(const Config& config) {
+  const Result<Config> parsed = ConfigParser("configuration").Parse(FormatConfig(config, "/"));
+  if (parsed) return {};
+  // The line is of no file.
+  const std::string& message = parsed.error().message;
+  return MakeError(EINVAL, "{}", message.substr(message.find(": ") + 2));
+}
+
 Result<> SaveConfig(const Config& config, const fs::path& path, RenameMode mode) {
   MENDFS_CHECK(config.servers.size() == config.cluster_map.GetServerCount());
   const std::string text = FormatConfig(config, GetBaseDirectory(path));

@@ -62,6 +62,9 @@ Result<Config> LoadConfig(const std::filesystem::path& path);
 // Adds the sets, servers and removals of a layout that `config` lacks.
 Result<> ApplyLayout(Config& config, std::string_view encoded_layout);
 
+// Fails if LoadConfig would refuse the file of `config`.
+Result<> CheckConfig(const Config& config);
+
 // Validates `config` as LoadConfig would, then replaces `path` atomically and durably. Every path but the
 // absolute_paths is written as a relative one, so that the directory can be moved.
 Result<> SaveConfig(const Config& config, const std::filesystem::path& path,

@@ -56,8 +56,8 @@ Task<> LayoutGossip::PollRegister() {
   }
 }
 
-// Sends the layout to a server that has not confirmed it. The header of the reply starts a fetch if that
-// server has a newer layout or slot map.
+// Sends the layout to each server in turn, because a restored one has lost what it has confirmed. The header
+// of the reply starts a fetch if that server has a newer layout or slot map.
 Task<> LayoutGossip::VisitServers() {
   Scheduler& scheduler = context_.scheduler;
   const ClusterMap& map = cluster_.map;
@@ -65,11 +65,7 @@ Task<> LayoutGossip::VisitServers() {
   for (size_t index = scheduler.DrawRandom() % map.GetServerCount();;
        index = (index + 1) % map.GetServerCount()) {
     if (index == own_index || map.IsServerRemoved(index)) continue;
-    confirmed_versions_.resize(map.GetServerCount());
-    const uint64_t version = map.layout_version;
-    SlotMapReply update;
-    if (confirmed_versions_[index] < version) update.encoded_layout = map.encoded_layout;
-    if (co_await SendSlotMap(cluster_, index, std::move(update))) confirmed_versions_[index] = version;
+    co_await SendSlotMap(cluster_, index, {map.encoded_layout});
     co_await scheduler.Sleep(cluster_.timing.reachability_interval);
   }
 }

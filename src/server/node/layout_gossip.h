@@ -2,8 +2,6 @@
 // nothing in a cluster whose layout has never changed. See journal/layout-gossip.md.
 #pragma once
 
-#include <vector>
-
 #include "server/heal/heal_context.h"
 #include "server/node/stored_layout.h"
 
@@ -27,7 +25,6 @@ class LayoutGossip {
   HealContext& context_;
   ClusterClient& cluster_ = context_.GetSession().cluster;
   LayoutRecorder recorder_;
-  std::vector<uint64_t> confirmed_versions_;  // Of the layout, by server index.
   TaskScope tasks_;
 };
 

@@ -33,9 +33,7 @@ LayoutRecorder::LayoutRecorder(Store& store, ClusterClient& cluster) : store_(st
 
 Task<Outcome<bool>> LayoutRecorder::Merge(const SlotMapReply& map) {
   const bool has_changed = cluster_.MergeSlotMapReply(map);
-  // An empty request only compares the versions in the headers.
-  if ((!map.encoded_layout.empty() || !map.locations.empty()) && !co_await Save())
-    co_return tl::unexpected(Status::kBusy);
+  if (!co_await Save()) co_return tl::unexpected(Status::kBusy);
   co_return has_changed;
 }
 

@@ -54,7 +54,7 @@ std::optional<Stop> FindStopOfRetiredServer(const HealSummary& summary, size_t s
 // Returns at most one stop for each set.
 Result<std::vector<Stop>> ListStops(const HealSummary& summary, const std::set<size_t>& server_indexes) {
   std::vector<Stop> stops;
-  for (size_t set_index = 0; set_index < summary.sets.size(); ++set_index) {
+  for (const size_t set_index : summary.ListSetIndexes()) {
     std::optional<Stop> stop;
     for (size_t index = set_index * kReplicaCount; index < (set_index + 1) * kReplicaCount; ++index) {
       const size_t server_index = summary.servers[index].server_index;
@@ -176,6 +176,8 @@ Task<Result<>> CheckStop(Session& admin_session, Session& client_session, std::s
   CO_ASSIGN_OR_RETURN(const HealSummary admin_summary, co_await FetchHealSummary(admin_session));
   CO_ASSIGN_OR_RETURN(const HealSummary earlier, co_await FetchHealSummary(client_session));
   CO_ASSIGN_OR_RETURN(const std::vector<Stop> stops, ListStops(earlier, server_indexes));
+  if (admin_summary.sets.size() != earlier.sets.size())
+    co_return MakeError(EAGAIN, "a set has been added during the check; try again");
   for (const Stop& stop : stops) {
     CO_RETURN_IF_ERROR(CheckPeersServe(earlier, stop));
     CO_RETURN_IF_ERROR(CheckPeersServe(admin_summary, stop));

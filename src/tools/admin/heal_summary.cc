@@ -242,9 +242,25 @@ std::string DescribeClients(const ClientFailure& failure) {
                      failure.client_count > 1 ? fmt::format(" and {} more", failure.client_count - 1) : "");
 }
 
+std::vector<size_t> HealSummary::ListSetIndexes() const {
+  std::vector<size_t> set_indexes;
+  for (size_t index = 0; index < sets.size(); ++index) {
+    if (sets[index].state != SetState::kRemoved) set_indexes.push_back(index);
+  }
+  return set_indexes;
+}
+
+std::vector<size_t> HealSummary::ListMemberIndexes() const {
+  std::vector<size_t> member_indexes;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    if (servers[index].set_state != SetState::kRemoved) member_indexes.push_back(index);
+  }
+  return member_indexes;
+}
+
 std::optional<size_t> HealSummary::FindMemberIndex(size_t server_index) const {
   std::optional<size_t> member_index;
-  for (size_t index = 0; index < servers.size(); ++index) {
+  for (const size_t index : ListMemberIndexes()) {
     // The initial membership is only assumed for a set of which no server has answered.
     if (servers[index].server_index == server_index &&
         (!member_index || sets[index / kReplicaCount].voting_count > 0))
@@ -284,8 +300,10 @@ bool HealSummary::IsReplacementLimited() const {
 }
 
 std::string HealSummary::DescribeFirstProblem() const {
-  const auto server = std::ranges::find_if_not(servers, &ServerBacklog::IsVoting);
-  return server == servers.end() ? std::string() : server->DescribeState();
+  for (const size_t index : ListMemberIndexes()) {
+    if (!servers[index].IsVoting()) return servers[index].DescribeState();
+  }
+  return {};
 }
 
 HealSummary SummarizeReports(std::vector<ServerReport> reports, TimePoint time, const Timing& timing) {
@@ -293,13 +311,16 @@ HealSummary SummarizeReports(std::vector<ServerReport> reports, TimePoint time, 
   for (ServerReport& report : reports) summary.servers.push_back({std::move(report)});
   for (size_t first = 0; first < summary.servers.size(); first += kReplicaCount) {
     summary.sets.push_back(ComputeBacklogs(std::span(summary.servers).subspan(first, kReplicaCount), timing));
+    summary.sets.back().state = summary.servers[first].set_state;
+    if (summary.sets.back().state == SetState::kRemoved) continue;
     summary.voting_count += summary.sets.back().voting_count;
     const std::optional<uint64_t> set_bytes = summary.sets.back().single_copy_bytes;
     summary.single_copy_bytes = summary.single_copy_bytes && set_bytes
                                     ? std::optional(*summary.single_copy_bytes + *set_bytes)
                                     : std::nullopt;
   }
-  for (const ServerBacklog& server : summary.servers) {
+  for (const size_t index : summary.ListMemberIndexes()) {
+    const ServerBacklog& server = summary.servers[index];
     summary.pending_count += server.record_count + server.file_count;
     if (server.NeedsRepair()) summary.repair_count += server.record_count + server.file_count;
     summary.is_backlog_known &= server.is_backlog_known;
@@ -312,6 +333,7 @@ HealSummary SummarizeReports(std::vector<ServerReport> reports, TimePoint time, 
 std::optional<std::pair<const ServerStatus&, const ServerStatus&>> GetStatusPair(const HealSummary& earlier,
                                                                                  const HealSummary& later,
                                                                                  size_t member_index) {
+  if (member_index >= std::min(earlier.servers.size(), later.servers.size())) return std::nullopt;
   const Result<ServerStatus>& before = earlier.servers[member_index].status;
   const Result<ServerStatus>& after = later.servers[member_index].status;
   if (!before || !after || before->member_id != after->member_id ||

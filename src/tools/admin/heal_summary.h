@@ -67,6 +67,7 @@ struct SetBacklog {
   size_t voting_count = 0;
   // An upper bound of the file bytes with one reachable copy. Empty if no member votes.
   std::optional<uint64_t> single_copy_bytes;
+  SetState state = SetState::kActive;
 };
 
 struct HealSummary {
@@ -82,7 +83,11 @@ struct HealSummary {
   uint64_t estimated_bytes = 0;
   std::optional<uint64_t> single_copy_bytes = 0;
 
-  bool AreAllVoting() const { return voting_count == servers.size(); }
+  // These three omit the removed sets.
+  std::vector<size_t> ListSetIndexes() const;
+  std::vector<size_t> ListMemberIndexes() const;
+  size_t CountMembers() const { return ListSetIndexes().size() * kReplicaCount; }
+  bool AreAllVoting() const { return voting_count == CountMembers(); }
   std::optional<size_t> FindMemberIndex(size_t server_index) const;
   // The server indexes of the peers that do not vote because this member is silent.
   std::vector<size_t> ListWaitingPeers(size_t member_index) const;

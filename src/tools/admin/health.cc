@@ -137,7 +137,12 @@ SetAssessment AssessSet(const HealSummary& summary, size_t set_index) {
     if (members[index].status) statuses[index] = *members[index].status;
   }
   SetAssessment set{.capacity = ComputeSetCapacity(statuses)};
-  if (std::optional<std::string> outage = FindOutage(members, set_index)) {
+  if (!set.capacity && summary.sets[set_index].state == SetState::kJoining) {
+    set.health = Health::kDegraded;
+    set.capacity.emplace();
+    set.problems.push_back(fmt::format(
+        "set {} has been added, and gets data once its servers are formatted and started", set_index));
+  } else if (std::optional<std::string> outage = FindOutage(members, set_index)) {
     set.health = Health::kUnavailable;
     set.problems.push_back(std::move(*outage));
   } else if (set.capacity && set.capacity->free_bytes == 0) {
@@ -159,6 +164,9 @@ void AddSetNotes(const HealSummary& summary, size_t set_index, std::vector<std::
   const auto awaits_repair = [](const ServerBacklog& member) {
     return member.IsVoting() && AwaitsRepair(member.status->membership);
   };
+  if (summary.sets[set_index].state == SetState::kDraining)
+    notes.push_back(
+        fmt::format("set {} is draining; `mendfs set remove` takes it out once it is empty", set_index));
   if (std::ranges::any_of(members, awaits_repair)) {
     notes.push_back(
         fmt::format("set {} has been recovered or adopted, and deleted files keep their space until `mendfs "
@@ -207,12 +215,14 @@ std::string_view GetHealthName(Health health) {
 Assessment AssessHealth(const HealSummary& summary) {
   Assessment assessment{.notes = DescribeSpares(summary)};
   std::multimap<Health, std::string, std::greater<>> problems;
-  for (size_t set_index = 0; set_index < summary.sets.size(); ++set_index) {
+  assessment.set_healths.resize(summary.sets.size());
+  assessment.set_capacities.resize(summary.sets.size());
+  for (const size_t set_index : summary.ListSetIndexes()) {
     AddSetNotes(summary, set_index, assessment.notes);
     SetAssessment set = AssessSet(summary, set_index);
     assessment.health = std::max(assessment.health, set.health);
-    assessment.set_healths.push_back(set.health);
-    assessment.set_capacities.push_back(set.capacity);
+    assessment.set_healths[set_index] = set.health;
+    assessment.set_capacities[set_index] = set.capacity;
     if (assessment.capacity && set.capacity) {
       assessment.capacity->total_bytes += set.capacity->total_bytes;
       assessment.capacity->free_bytes += set.capacity->free_bytes;

@@ -23,6 +23,7 @@ std::string_view GetHealthName(Health health);
 
 struct Assessment {
   Health health = Health::kHealthy;
+  // Both by set index. A removed set is healthy, and has no capacity.
   std::vector<Health> set_healths;
   std::vector<std::optional<SetCapacity>> set_capacities;
   std::optional<SetCapacity> capacity = SetCapacity{};  // Empty if that of some set is unknown.

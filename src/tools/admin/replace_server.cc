@@ -132,7 +132,7 @@ Task<Result<>> RecordMove(Session& session, size_t server_index, std::string old
     is_recorded |= call.CountStatus(Status::kOk) >= kQuorumSize;
   };
   TaskGroup calls(session.scheduler);
-  for (size_t index = 0; index < session.cluster.GetSetCount(); ++index)
+  for (const size_t index : session.cluster.map.ListRemainingSetIndexes())
     calls.Spawn(record_in_set(session.cluster.GetSet(index)));
   co_await calls.WaitForAll();
   if (is_recorded) co_return {};

@@ -61,12 +61,12 @@ Report MakeHealReport(const HealSummary& summary) {
                    {"pending_count", MakeFigure(summary.pending_count, summary.is_backlog_known)},
                    {"pending_bytes", MakeFigure(summary.pending_bytes, summary.is_backlog_known)},
                    {"single_copy_bytes", MakeFigure(summary.single_copy_bytes)}};
-  for (size_t index = 0; index < summary.sets.size(); ++index) {
+  for (const size_t index : summary.ListSetIndexes()) {
     report["sets"].push_back({{"index", index},
                               {"voting_count", summary.sets[index].voting_count},
                               {"single_copy_bytes", MakeFigure(summary.sets[index].single_copy_bytes)}});
   }
-  for (size_t index = 0; index < summary.servers.size(); ++index) {
+  for (const size_t index : summary.ListMemberIndexes()) {
     const ServerBacklog& server = summary.servers[index];
     report["servers"].push_back({
         {"index", server.server_index},
@@ -108,12 +108,15 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
                                 {"failure_domain", FindFailureDomain(config, spare)}});
     if (spare.status) report["spares"].back().update(MakeVersionReport(*spare.status));
   }
-  for (size_t index = 0; index < summary.sets.size(); ++index) {
-    report["sets"][index]["health"] = GetHealthName(assessment.set_healths[index]);
-    report["sets"][index].update(MakeCapacityReport(assessment.set_capacities[index]));
+  for (Report& set : report["sets"]) {
+    const size_t index = set["index"];
+    set["state"] = GetSetStateName(summary.sets[index].state);
+    set["health"] = GetHealthName(assessment.set_healths[index]);
+    set.update(MakeCapacityReport(assessment.set_capacities[index]));
   }
-  for (size_t index = 0; index < summary.servers.size(); ++index) {
-    Report& server = report["servers"][index];
+  size_t row_index = 0;
+  for (const size_t index : summary.ListMemberIndexes()) {
+    Report& server = report["servers"][row_index++];
     server["failure_domain"] = FindFailureDomain(config, summary.servers[index]);
     server["failing_client_count"] = summary.servers[index].CountFailingClients();
     server["is_slow"] = summary.servers[index].IsSlow();
@@ -137,6 +140,37 @@ Report MakeStatusReport(const Config& config, const HealSummary& summary) {
          {"corrupt_message_count", status->corrupt_message_count},
          {"healed_bytes", status->counters.healed_bytes},
          {"skipped_range_count", status->counters.skipped_range_count}});
+  }
+  return report;
+}
+
+Report MakeRebalanceReport(const RebalanceStatus& status) {
+  Report report = {{"is_done", status.IsDone()},
+                   {"is_paused", status.is_paused},
+                   {"layout_version", status.layout_version},
+                   {"slots_to_move", status.slots_to_move},
+                   {"moving_count", status.moving_count},
+                   {"slots_to_release", status.slots_to_release},
+                   {"bytes_to_move", status.bytes_to_move},
+                   {"moved_bytes", status.moved_bytes},
+                   {"remaining_seconds", MakeFigure(status.remaining_seconds)},
+                   {"obstacles", status.ListObstacles()}};
+  for (const SetProgress& set : status.sets) {
+    const MoveStatus moves = set.moves.value_or(MoveStatus());
+    const bool is_known = set.moves.has_value();
+    report["sets"].push_back(
+        {{"index", set.set_index},
+         {"state", GetSetStateName(set.state)},
+         {"slot_count", MakeFigure(moves.owned_slot_count, is_known)},
+         {"target_slot_count", set.target_slot_count},
+         {"slots_to_move", MakeFigure(moves.slots_to_move, is_known)},
+         {"moving_count", MakeFigure(moves.moving_count, is_known)},
+         {"slots_to_release", MakeFigure(moves.slots_to_release, is_known)},
+         {"data_bytes", MakeFigure(moves.blob_bytes, is_known)},
+         {"moved_slot_count", MakeFigure(moves.moved_slot_count, is_known)},
+         {"moved_bytes", MakeFigure(moves.moved_bytes, is_known)},
+         {"aborted_seal_count", MakeFigure(moves.aborted_seal_count, is_known)},
+         {"longest_seal_seconds", static_cast<double>(moves.longest_seal_nanoseconds) / std::nano::den}});
   }
   return report;
 }

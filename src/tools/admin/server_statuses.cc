@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "client/health/server_probe.h"
 #include "rpc/call.h"
+#include "rpc/map_refresher.h"
 #include "rpc/retry.h"
 #include "rpc/server_connection.h"
 
@@ -59,14 +60,20 @@ class ReportCollector {
   ReportCollector(Session& session, ServerAddresses addresses)
       : session_(session), addresses_(std::move(addresses)) {
     session.cluster.history_switch = HistorySwitch::kAfterTimeout;
-    reports_.members.resize(session.cluster.map.GetMemberCount());
   }
 
   Task<ClusterReports> Collect() {
-    // Each pass may reveal further members.
-    while (StartPass()) co_await calls_.WaitForAll();
+    // Each pass may reveal further members and sets.
+    while (StartPass()) {
+      co_await calls_.WaitForAll();
+      co_await session_.cluster.GetMapRefresher().WaitForFetch();
+    }
     for (auto& [server_index, report] : spares_) {
-      if (std::ranges::count(reports_.members, server_index, &ServerReport::server_index) == 0)
+      const auto is_member = [index = server_index](const ServerReport& member) {
+        return member.server_index == index && member.set_state != SetState::kRemoved;
+      };
+      if (std::ranges::none_of(reports_.members, is_member) &&
+          !session_.cluster.map.IsServerRemoved(server_index))
         reports_.spares.push_back(std::move(report));
     }
     co_return std::move(reports_);
@@ -79,21 +86,28 @@ class ReportCollector {
     ClusterClient& cluster = session_.cluster;
     bool has_asked = false;
     std::set<size_t> member_servers;
+    reports_.members.resize(cluster.map.GetMemberCount());
     for (size_t index = 0; index < reports_.members.size(); ++index) {
       ReplicaSet& set = cluster.GetSet(index / kReplicaCount);
       const size_t server_index = set.GetMembership().members[index % kReplicaCount].server_index;
       const std::string& address = set.GetChannel(index % kReplicaCount).GetAddress();
       ServerReport& report = reports_.members[index];
+      if (cluster.map.IsSetRemoved(index / kReplicaCount)) {
+        report = {address, MakeError(EIDRM, "its set has been removed"), server_index, SetState::kRemoved};
+        continue;
+      }
+      report.set_state = cluster.map.GetLayout().GetSetState(index / kReplicaCount);
       const bool was_asked = report.address == address && report.server_index == server_index;
       // A server at another member index refuses the set's connection, but may know the set's members.
       if (!was_asked || !HasErrorCode(report.status, ESTALE)) member_servers.insert(server_index);
       if (was_asked) continue;
-      report = {.address = address, .server_index = server_index};
+      report = {.address = address, .server_index = server_index, .set_state = report.set_state};
       calls_.Spawn(StoreStatus(AskMember(session_, index), report));
       has_asked = true;
     }
     for (size_t index = 0; index < cluster.map.GetServerCount(); ++index) {
-      if (member_servers.contains(index) || spares_.contains(index)) continue;
+      if (member_servers.contains(index) || spares_.contains(index) || cluster.map.IsServerRemoved(index))
+        continue;
       const std::string& address =
           addresses_.try_emplace(index, cluster.map.GetServerAddress(index)).first->second;
       calls_.Spawn(AskSpare(spares_[index] = {.address = address, .server_index = index}));

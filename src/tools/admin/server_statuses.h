@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/session.h"
+#include "cluster/layout.h"
 
 namespace mendfs {
 
@@ -13,6 +14,7 @@ struct ServerReport {
   std::string address;
   Result<ServerStatus> status;  // The error says why the server is unreachable.
   size_t server_index = 0;
+  SetState set_state = SetState::kActive;  // For a member. Those of a removed set are not asked.
 };
 
 struct ClusterReports {

@@ -38,6 +38,7 @@ void AssessSets(std::span<const ServerReport> members, UpgradeStatus& status) {
   const FeatureLevel level = status.target.max_feature_level;
   status.is_finalized = true;
   for (size_t set_index = 0; set_index < members.size() / kReplicaCount; ++set_index) {
+    if (members[set_index * kReplicaCount].set_state == SetState::kRemoved) continue;
     size_t ready_count = 0;
     size_t finalized_count = 0;
     for (const ServerReport& member : members.subspan(set_index * kReplicaCount, kReplicaCount)) {
@@ -71,7 +72,7 @@ Task<Result<>> StoreLevelsInSet(ClusterClient& cluster, size_t set_index, Featur
 Task<Result<>> StoreLevelsInAllSets(ClusterClient& cluster, FeatureLevels levels) {
   cluster.network.LearnFeatureLevels(levels);
   TaskGroup calls(cluster.scheduler);
-  for (size_t index = 0; index < cluster.GetSetCount(); ++index)
+  for (const size_t index : cluster.map.ListRemainingSetIndexes())
     calls.Spawn(StoreLevelsInSet(cluster, index, levels));
   co_return co_await calls.Join();
 }
@@ -105,6 +106,7 @@ Result<> CheckFinalization(const UpgradeStatus& status, const ProgramInfo& progr
 Task<UpgradeStatus> FetchUpgradeStatus(Session& session) {
   const ClusterReports reports = co_await GetClusterReports(session);
   std::vector<ServerReport> servers = reports.members;
+  std::erase_if(servers, [](const ServerReport& member) { return member.set_state == SetState::kRemoved; });
   servers.insert(servers.end(), reports.spares.begin(), reports.spares.end());
   const ProgramInfo& own_program = session.cluster.network.program;
   UpgradeStatus status{.target = {own_program.release, own_program.max_feature_level},

@@ -25,7 +25,7 @@ Task<Result<>> WaitForSetHeal(ReplicaSet& set) {
 
 Task<Result<>> WaitForHeal(Session& session) {
   TaskGroup sets(session.scheduler);
-  for (size_t index = 0; index < session.cluster.GetSetCount(); ++index)
+  for (const size_t index : session.cluster.map.ListRemainingSetIndexes())
     sets.Spawn(WaitForSetHeal(session.cluster.GetSet(index)));
   co_return co_await sets.Join();
 }

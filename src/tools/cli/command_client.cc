@@ -13,6 +13,12 @@ Result<std::unique_ptr<CommandClient>> CommandClient::Connect(const std::filesys
   return client;
 }
 
+Result<HealSummary> CommandClient::FetchSummary() {
+  ASSIGN_OR_RETURN(HealSummary summary, loop.RunUntilComplete(FetchHealSummary(session)));
+  RETURN_IF_ERROR(ExtendConfig());
+  return summary;
+}
+
 std::optional<Result<>> CommandClient::RunWithTimeout(Task<Result<>> task,
                                                       std::optional<uint32_t> timeout_seconds) {
   const auto stop_after = [this](Duration timeout) -> Task<> {

@@ -22,12 +22,15 @@ struct CommandClient {
         network(loop, std::move(options)),
         session(loop, network, this->config.cluster_map) {}
 
-  Result<HealSummary> FetchSummary() { return loop.RunUntilComplete(FetchHealSummary(session)); }
+  // Also calls ExtendConfig.
+  Result<HealSummary> FetchSummary();
+  // Adds the sets and servers that the session has learned to `config`.
+  Result<> ExtendConfig() { return ApplyLayout(config, session.cluster.map.encoded_layout); }
 
   // Cancels `task` and returns nothing after `timeout_seconds`. Without that argument there is no limit.
   std::optional<Result<>> RunWithTimeout(Task<Result<>> task, std::optional<uint32_t> timeout_seconds);
 
-  const Config config;
+  Config config;
   EventLoop loop;
   TcpNetwork network;
   Session session;

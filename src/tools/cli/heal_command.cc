@@ -27,7 +27,7 @@ std::string FormatTotals(const HealSummary& summary) {
           ? fmt::format("{} repairs pending and {} changes in flight (at most {})", summary.repair_count,
                         summary.pending_count - summary.repair_count, FormatBytes(summary.pending_bytes))
           : "the pending repairs are unknown";
-  return fmt::format("{} of {} servers vote; {}", summary.voting_count, summary.servers.size(), backlog);
+  return fmt::format("{} of {} servers vote; {}", summary.voting_count, summary.CountMembers(), backlog);
 }
 
 // The records and bytes that each peer has marked for the server.
@@ -54,7 +54,7 @@ void PrintStatusAsText(const HealSummary& summary) {
   fmt::print("\n");
   fmt::print(kRow, "SET", "SERVER", "STATE", "RECORDS", "FILES", "BYTES*", "ONE COPY*", "RECORDS/S",
              "BYTES/S", "REMAINING", "RECORDS (BYTES*) BY PEER");
-  for (size_t index = 0; index < summary.servers.size(); ++index) {
+  for (const size_t index : summary.ListMemberIndexes()) {
     const ServerBacklog& server = summary.servers[index];
     const HealRate& rate = server.rate;
     fmt::print(kRow, index / kReplicaCount, server.server_index, server.GetStateName(),
@@ -103,7 +103,7 @@ Task<> ShowProgress(Session& session) {
       const double remaining_fraction =
           std::max(summary->pending_count / peak_count, summary->estimated_bytes / peak_bytes);
       line.Draw(summary->AreAllVoting() ? 1 - remaining_fraction : 0,
-                fmt::format("{}/{} vote, {} repairs, {}{}", summary->voting_count, summary->servers.size(),
+                fmt::format("{}/{} vote, {} repairs, {}{}", summary->voting_count, summary->CountMembers(),
                             summary->pending_count, FormatBytes(summary->estimated_bytes),
                             seconds ? ", about " + FormatSeconds(*seconds) : ""));
     }
@@ -134,7 +134,7 @@ Result<> RunHealWait(const HealArguments& arguments) {
   }
   RETURN_IF_ERROR(*result);
   fmt::print("All {} servers vote and hold everything acknowledged before this command.\n",
-             client->config.cluster_map.GetMemberCount());
+             client->session.cluster.map.ListRemainingSetIndexes().size() * kReplicaCount);
   return {};
 }
 

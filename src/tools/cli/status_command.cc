@@ -35,10 +35,13 @@ void PrintOverview(const HealSummary& summary, const Assessment& assessment) {
   fmt::print("Health:    {}\n", GetHealthName(assessment.health));
   PrintLines("", assessment.problems);
   PrintLines("Notes:", assessment.notes);
-  const auto count_sets = [&](Health health) { return std::ranges::count(assessment.set_healths, health); };
+  const auto count_sets = [&](Health health) {
+    return std::ranges::count(summary.ListSetIndexes(), health,
+                              [&](size_t index) { return assessment.set_healths[index]; });
+  };
   fmt::print("Sets:      {} healthy, {} degraded, {} full, {} unavailable\n", count_sets(Health::kHealthy),
              count_sets(Health::kDegraded), count_sets(Health::kFull), count_sets(Health::kUnavailable));
-  fmt::print("Servers:   {} of {} vote\n", summary.voting_count, summary.servers.size());
+  fmt::print("Servers:   {} of {} vote\n", summary.voting_count, summary.CountMembers());
   fmt::print("Spares:    {} of {} free\n", summary.CountFreeSpares(), summary.spares.size());
   const std::optional<SetCapacity>& capacity = assessment.capacity;
   fmt::print("Capacity:  {}\n",
@@ -68,7 +71,7 @@ void PrintServers(const Config& config, const HealSummary& summary, const Assess
                status ? FormatSeconds(static_cast<double>(status->uptime_nanoseconds) / 1e9) : "-",
                EscapeName(server.address), EscapeName(FindFailureDomain(config, server)));
   };
-  for (size_t index = 0; index < summary.servers.size(); ++index) {
+  for (const size_t index : summary.ListMemberIndexes()) {
     if (lists_all || assessment.set_healths[index / kReplicaCount] != Health::kHealthy)
       print_row(std::to_string(index / kReplicaCount), summary.servers[index]);
   }
@@ -76,17 +79,27 @@ void PrintServers(const Config& config, const HealSummary& summary, const Assess
   for (const ServerBacklog& spare : summary.spares) print_row("-", spare);
 }
 
+void PrintRebalanceLine(CommandClient& client) {
+  if (client.session.cluster.map.layout_version == 0) return;
+  const Result<RebalanceStatus> status = client.loop.RunUntilComplete(FetchRebalanceStatus(client.session));
+  if (!status || (status->slots_to_move + status->slots_to_release == 0 && !status->is_paused)) return;
+  fmt::print("Rebalance: {} slots to move{}; see `mendfs rebalance status`\n", status->slots_to_move,
+             status->is_paused ? ", paused" : "");
+}
+
 Result<> PrintStatus(const StatusArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path, Role::kClient));
   ASSIGN_OR_RETURN(const HealSummary summary,
                    client->loop.RunUntilComplete(SampleHealSummary(client->session, kStatusRateInterval)));
+  RETURN_IF_ERROR(client->ExtendConfig());
   const Assessment assessment = AssessHealth(summary);
   if (arguments.prints_json) {
     fmt::print("{}\n", SerializeReport(MakeStatusReport(client->config, summary)));
   } else {
     PrintOverview(summary, assessment);
+    PrintRebalanceLine(*client);
     PrintServers(client->config, summary, assessment,
-                 arguments.lists_all || summary.sets.size() <= kMaxListedSetCount);
+                 arguments.lists_all || summary.ListSetIndexes().size() <= kMaxListedSetCount);
   }
   if (assessment.health == Health::kHealthy) return {};
   throw CLI::RuntimeError(kExitStatuses[static_cast<size_t>(assessment.health)]);

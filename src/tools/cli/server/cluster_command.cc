@@ -1,4 +1,4 @@
-// mendfs cluster up, down, kill, start, pause, resume and wipe.
+// mendfs cluster up, down, add-set, kill, start, pause, resume and wipe.
 #include <csignal>
 
 #include "tools/cli/command.h"
@@ -27,7 +27,7 @@ Result<> CheckUnchangedOptions(const ClusterArguments& arguments, const Config& 
     return MakeError(EINVAL, "{} {} differs from the {} {} of the existing cluster in {}", option, *given,
                      name, stored, arguments.directory.string());
   };
-  RETURN_IF_ERROR(check("--sets", "set count", arguments.set_count, config.cluster_map.set_addresses.size()));
+  RETURN_IF_ERROR(check("--sets", "set count", arguments.set_count, config.cluster_map.GetInitialSetCount()));
   RETURN_IF_ERROR(
       check("--spares", "spare count", arguments.spare_count, config.cluster_map.spare_addresses.size()));
   return check("--replace-after", "replace_after_seconds", arguments.replace_after_seconds,
@@ -48,11 +48,20 @@ Result<> StartCluster(const ClusterArguments& arguments) {
   const size_t mount_count = arguments.mount_count.value_or(is_new ? 1 : cluster.CountMountPoints());
   RETURN_IF_ERROR(
       cluster.Start(mount_count, arguments.mount_options, std::chrono::seconds(arguments.timeout_seconds)));
-  fmt::print("{} servers are running.\nconfig: {}\n", cluster.GetConfig().servers.size(),
+  fmt::print("{} servers are running.\nconfig: {}\n", cluster.ListServerIndexes().size(),
              config_path.string());
   for (size_t index = 0; index < mount_count; ++index) {
     fmt::print("mount:  {}\n", cluster.GetMountPoint(index).string());
   }
+  return {};
+}
+
+Result<> AddLocalSet(const ClusterArguments& arguments) {
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::Open(arguments.directory));
+  ASSIGN_OR_RETURN(const size_t set_index, cluster.AddSet(std::chrono::seconds(arguments.timeout_seconds)));
+  const size_t first_index = cluster.GetConfig().cluster_map.GetInitialServerIndex(set_index * kReplicaCount);
+  fmt::print("Set {} has the servers {} to {}. `mendfs rebalance wait` returns once it holds its share.\n",
+             set_index, first_index, first_index + kReplicaCount - 1);
   return {};
 }
 
@@ -100,6 +109,10 @@ void AddClusterCommand(CLI::App& app) {
   SetAction(start, [arguments] { return StartCluster(*arguments); });
   SetAction(add_command("down", "Unmount and stop everything; the data stays"),
             [arguments] { return LocalCluster::Open(arguments->directory).and_then(&LocalCluster::Stop); });
+  if (std::getenv("MENDFS_TEST_GROWTH") != nullptr) {
+    SetAction(add_command("add-set", "Start three more servers, and add them as a set"),
+              [arguments] { return AddLocalSet(*arguments); });
+  }
   add_server_command("kill", "Send SIGKILL to a server", [](const LocalCluster& cluster, size_t index) {
     return StopProcesses(std::array{cluster.GetServerProcess(index)}, SIGKILL);
   });

@@ -12,6 +12,7 @@
 #include "tools/cli/command_client.h"
 #include "tools/cli/host.h"
 #include "tools/cli/server/cluster_creation.h"
+#include "tools/cli/server/server_addition.h"
 #include "tools/cli/server/server_directory.h"
 
 namespace mendfs {
@@ -26,12 +27,12 @@ std::filesystem::path GetRelativeServerDirectory(size_t server_index) {
   return std::filesystem::path("servers") / std::to_string(server_index);
 }
 
-Result<> FormatServers(const std::filesystem::path& config_path, size_t server_count) {
+Result<> FormatServers(const std::filesystem::path& config_path, size_t first_index, size_t end_index) {
   RETURN_IF_ERROR(PrepareServerDirectory(config_path.parent_path() / GetRelativeServerDirectory(0)));
   const PrivateUmask private_umask;
-  for (size_t first = 0; first < server_count; first += kParallelFormatCount) {
+  for (size_t first = first_index; first < end_index; first += kParallelFormatCount) {
     std::vector<std::future<Result<>>> results;
-    for (size_t index = first; index < std::min(server_count, first + kParallelFormatCount); ++index) {
+    for (size_t index = first; index < std::min(end_index, first + kParallelFormatCount); ++index) {
       results.push_back(std::async(std::launch::async, FormatServer, ServerSelection{config_path, index}));
     }
     for (std::future<Result<>>& result : results) RETURN_IF_ERROR(result.get());
@@ -70,7 +71,7 @@ Result<> LocalCluster::Create(const std::filesystem::path& directory, size_t set
   }
   const std::filesystem::path incomplete_path = directory / "cluster.toml.new";
   RETURN_IF_ERROR(CreateClusterConfig(config, incomplete_path));
-  RETURN_IF_ERROR(FormatServers(incomplete_path, addresses.size()));
+  RETURN_IF_ERROR(FormatServers(incomplete_path, 0, addresses.size()));
   ASSIGN_OR_RETURN(config, LoadConfig(incomplete_path));
   RETURN_IF_ERROR(SaveConfig(config, GetConfigPath(directory), RenameMode::kNoReplace));
   std::filesystem::remove(incomplete_path);
@@ -79,7 +80,8 @@ Result<> LocalCluster::Create(const std::filesystem::path& directory, size_t set
 
 Result<LocalCluster> LocalCluster::Open(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(Config config, LoadConfig(GetConfigPath(directory)));
-  if (std::ranges::any_of(config.servers, &std::filesystem::path::empty, &ServerConfig::directory)) {
+  if (std::ranges::any_of(std::span(config.servers).first(config.cluster_map.GetInitialMemberCount()),
+                          &std::filesystem::path::empty, &ServerConfig::directory)) {
     return MakeError(EINVAL, "{} was not created by `mendfs cluster up`", directory.string());
   }
   return LocalCluster(canonical(directory), std::move(config));
@@ -97,15 +99,59 @@ size_t LocalCluster::CountMountPoints() const {
 
 Result<> LocalCluster::Start(size_t mount_count, const std::string& mount_options, Duration timeout) const {
   const TimePoint deadline = steady_clock::now() + timeout;
-  std::vector<Service> servers;
   std::vector<Service> mounts;
-  servers.reserve(config_.servers.size());
   mounts.reserve(mount_count);
-  for (size_t index = 0; index < config_.servers.size(); ++index) servers.push_back(DescribeServer(index));
   for (size_t index = 0; index < mount_count; ++index) mounts.push_back(DescribeMount(index, mount_options));
-  RETURN_IF_ERROR(StartServices(std::move(servers), deadline));
+  RETURN_IF_ERROR(StartServers(ListServerIndexes(), deadline));
   RETURN_IF_ERROR(WaitForVoters(deadline));
   return StartServices(std::move(mounts), deadline);
+}
+
+Result<> LocalCluster::StartServers(const std::vector<size_t>& server_indexes, TimePoint deadline) const {
+  std::vector<Service> servers;
+  servers.reserve(server_indexes.size());
+  for (const size_t index : server_indexes) servers.push_back(DescribeServer(index));
+  return StartServices(std::move(servers), deadline);
+}
+
+std::vector<size_t> LocalCluster::ListServerIndexes() const {
+  std::vector<size_t> server_indexes;
+  for (size_t index = 0; index < config_.servers.size(); ++index) {
+    if (!config_.servers[index].directory.empty() && !config_.cluster_map.IsServerRemoved(index))
+      server_indexes.push_back(index);
+  }
+  return server_indexes;
+}
+
+Result<size_t> LocalCluster::AddSet(Duration timeout) {
+  const TimePoint deadline = steady_clock::now() + timeout;
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(GetConfigPath(directory_)));
+  ASSIGN_OR_RETURN(const auto addresses, AllocateLoopbackAddresses(kReplicaCount));
+  ServerAddition addition;
+  for (const std::string& address : addresses) addition.servers.push_back({address});
+  ASSIGN_OR_RETURN(const size_t first_index, AddServersToCluster(*client, addition));
+  config_ = client->config;
+  const std::vector<size_t> server_indexes{first_index, first_index + 1, first_index + 2};
+  for (const size_t index : server_indexes)
+    config_.servers[index].directory = directory_ / GetRelativeServerDirectory(index);
+  // `cluster up` must not start a server before it is formatted.
+  const std::filesystem::path incomplete_path = directory_ / "cluster.toml.new";
+  RETURN_IF_ERROR(SaveConfig(config_, incomplete_path));
+  RETURN_IF_ERROR(FormatServers(incomplete_path, first_index, first_index + kReplicaCount));
+  RETURN_IF_ERROR(SaveConfig(config_, GetConfigPath(directory_)));
+  std::filesystem::remove(incomplete_path);
+  RETURN_IF_ERROR(StartServers(server_indexes, deadline));
+  const ClusterMap& map = client->session.cluster.map;
+  const size_t set_index = map.FindInitialMemberIndex(first_index).value_or(0) / kReplicaCount;
+  while (map.GetLayout().GetSetState(set_index) == SetState::kJoining) {
+    if (steady_clock::now() > deadline) {
+      return MakeError(ETIMEDOUT, "set {} has no target slots yet; {}", set_index,
+                       GetServerProcess(first_index).DescribeLog());
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    std::ignore = client->loop.RunUntilComplete(RefreshLayout(client->session));
+  }
+  return set_index;
 }
 
 Result<> LocalCluster::Stop() const {
@@ -201,7 +247,7 @@ Result<> LocalCluster::WaitForVoters(TimePoint deadline) const {
   while (true) {
     ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
     if (summary.AreAllVoting()) return {};
-    for (size_t index = 0; index < config_.servers.size(); ++index) {
+    for (const size_t index : ListServerIndexes()) {
       if (const ManagedProcess process = GetServerProcess(index); !process.FindProcessId()) {
         return MakeExitError(process);
       }

@@ -29,6 +29,10 @@ class LocalCluster {
   // Starts or resumes what is not running. Returns once every member votes and every mount answers.
   Result<> Start(size_t mount_count, const std::string& mount_options, Duration timeout) const;
   Result<> Stop() const;
+  // Adds a set of three new servers to the running cluster. Returns its index once it has its target slots.
+  Result<size_t> AddSet(Duration timeout);
+  // Omits the removed servers, and those that `set add` or `spare add` has added without a directory.
+  std::vector<size_t> ListServerIndexes() const;
 
   // REQUIRES for these: `server_index` is in range.
   ManagedProcess GetServerProcess(size_t server_index) const;
@@ -47,6 +51,7 @@ class LocalCluster {
   Service DescribeServer(size_t server_index) const;
   Service DescribeMount(size_t mount_index, const std::string& options) const;
   Result<> WaitForVoters(TimePoint deadline) const;
+  Result<> StartServers(const std::vector<size_t>& server_indexes, TimePoint deadline) const;
 
   std::filesystem::path directory_;  // Canonical.
   Config config_;

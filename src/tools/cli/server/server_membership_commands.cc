@@ -81,9 +81,15 @@ Result<bool> EndWait(CommandClient& client, size_t server_index) {
   return true;
 }
 
+// The configuration file may lack the servers that were added later.
+Result<> CheckServerExists(CommandClient& client, size_t server_index) {
+  if (server_index >= client.config.servers.size()) RETURN_IF_ERROR(client.FetchSummary());
+  return CheckServerIndex(client.config, server_index);
+}
+
 Result<> ReplaceServer(const ReplaceArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
-  RETURN_IF_ERROR(CheckServerIndex(client->config, arguments.server_index));
+  RETURN_IF_ERROR(CheckServerExists(*client, arguments.server_index));
   ASSIGN_OR_RETURN(const bool has_ended_wait, EndWait(*client, arguments.server_index));
   if (arguments.address) return MoveServer(*client, arguments, *arguments.address);
   // A replaced server erases its store, which may have the only copy of a lost write.
@@ -107,7 +113,7 @@ Result<> ReplaceServer(const ReplaceArguments& arguments) {
 
 Result<> RunCheckStop(const CheckStopArguments& arguments) {
   ASSIGN_OR_RETURN(const auto admin, CommandClient::Connect(arguments.config_path));
-  for (const size_t index : arguments.server_indexes) RETURN_IF_ERROR(CheckServerIndex(admin->config, index));
+  for (const size_t index : arguments.server_indexes) RETURN_IF_ERROR(CheckServerExists(*admin, index));
   ASSIGN_OR_RETURN(NetworkOptions client_options, admin->config.MakeNetworkOptions(Role::kClient));
   TcpNetwork client_network(admin->loop, std::move(client_options));
   Session client_session(admin->loop, client_network, admin->config.cluster_map);

@@ -15,7 +15,12 @@ void AddServerSelectionOptions(CLI::App& command, ServerSelection& selection) {
 Result<SelectedServer> LoadSelectedServer(const ServerSelection& selection) {
   ASSIGN_OR_RETURN(Config config, LoadConfig(selection.config_path));
   const size_t index = selection.server_index;
-  RETURN_IF_ERROR(CheckServerIndex(config, index));
+  if (const Result<> result = CheckServerIndex(config, index); !result) {
+    return MakeError(
+        EINVAL,
+        "{} in {}; an added server needs the file that `mendfs set add` or `mendfs spare add` has written",
+        result.error().message, selection.config_path.string());
+  }
   std::filesystem::path directory =
       selection.directory.empty() ? config.servers[index].directory : selection.directory;
   if (directory.empty()) {
