@@ -23,10 +23,12 @@ constexpr Duration kMoveTimeout = 1s;
 constexpr Duration kLockedMoveTimeout = 50ms;
 constexpr Duration kMoveRetryDelay = 1ms;
 
-// Relative to the root, with a trailing slash unless it is empty.
+// Relative to the mount point, with a trailing slash unless it is empty. Fails with EXDEV outside the mounted
+// subdirectory.
 Task<Result<std::string>> FindCurrentPath(Adapter& adapter, FileId directory_id) {
   std::string path;
-  while (directory_id != kRootId) {
+  while (directory_id != adapter.nodes.GetRootId()) {
+    if (directory_id == kRootId) co_return MakeError(EXDEV);
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(adapter.session, directory_id));
     CO_ASSIGN_OR_RETURN(const std::string name,
                         co_await FindDirectoryName(adapter, inode->parent_id, directory_id));
@@ -220,7 +222,8 @@ Task<Result<bool>> FollowMove(Request& request, NodeId node_id) {
     Result<std::optional<MoveTarget>> target = co_await FindMoveTarget(adapter, node_id);
     if (target && !*target) co_return true;
     if (HasErrorCode(target, ENOENT) || HasErrorCode(target, ESTALE)) target.error().code = EAGAIN;
-    if (!HasErrorCode(target, EAGAIN) && !HasErrorCode(target, ENAMETOOLONG)) CO_RETURN_IF_ERROR(target);
+    if (!HasErrorCode(target, EAGAIN) && !HasErrorCode(target, ENAMETOOLONG) && !HasErrorCode(target, EXDEV))
+      CO_RETURN_IF_ERROR(target);
     if (!deadline)
       deadline = adapter.scheduler.GetTime() + (may_hold_locks ? kLockedMoveTimeout : kMoveTimeout);
     result = target.map([](const auto&) {});

@@ -30,6 +30,11 @@ struct MountOptions {
   // See Timing::outage_timeout. It is zero because the refusal tells a program of the outage at once. Set it
   // where jobs should outlast one. See journal/outage-wait.md.
   std::chrono::seconds outage_timeout{};
+  // The directory that the mount point shows, as a path from the root of the file system. Empty for the root.
+  std::string subdirectory;
+  // Makes user id 0 act as kSquashedId. It is off because root then cannot administer files, and the kernel
+  // caches no name. Turn it on where jobs run as root. See journal/client-packages.md.
+  bool squashes_root = false;
   // The other values of "-o", for libfuse, such as "ro" and "noexec".
   std::vector<std::string> fuse_options;
   // Optional. Called immediately before the mount is attached. An error fails the mount.

@@ -36,6 +36,7 @@ Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id, CallContex
       caller(adapter, handle, node_id),
       credentials{
           .user_id = fuse_req_ctx(handle)->uid, .group_id = fuse_req_ctx(handle)->gid, .caller = &caller} {
+  if (caller.IsSquashed()) credentials.user_id = credentials.group_id = kSquashedId;
   if (ThreadHistory* history = adapter.threads.Find(MakeThreadKey(GetThreadId()))) {
     created_file = std::exchange(history->created_file, std::nullopt);
     if (GetThreadId() != LeaseExport::kUnknownThreadId) history->truncation.reset();

@@ -5,12 +5,18 @@
 namespace mendfs::fuse {
 
 RequestCaller::RequestCaller(Adapter& adapter, fuse_req_t handle, NodeId node_id)
-    : adapter_(adapter), handle_(handle), arrival_time_(adapter.scheduler.GetTime()), node_ids_{node_id} {}
+    : adapter_(adapter),
+      handle_(handle),
+      arrival_time_(adapter.scheduler.GetTime()),
+      is_squashed_(adapter.squashes_root && fuse_req_ctx(handle)->uid == 0 &&
+                   !adapter.notifier.HasThread(fuse_req_ctx(handle)->pid)),
+      node_ids_{node_id} {}
 
 const std::optional<ThreadCredentials>& RequestCaller::GetThread() {
   const fuse_ctx& context = *fuse_req_ctx(handle_);
   if (!std::exchange(has_read_thread_, true))
-    thread_ = ThreadCredentials::Read(context.pid, context.uid, context.gid);
+    thread_ =
+        is_squashed_ ? ThreadCredentials() : ThreadCredentials::Read(context.pid, context.uid, context.gid);
   return thread_;
 }
 
@@ -20,6 +26,7 @@ std::optional<bool> RequestCaller::HasSupplementaryGroup(uint32_t group_id) {
 }
 
 std::optional<bool> RequestCaller::HasCapability(Capability capability, std::optional<Permissions> file) {
+  if (is_squashed_) return false;
   const std::optional<ThreadCredentials>& thread = GetThread();
   if (capability == Capability::kFsetid && keeps_setid_bits_ && (!file || !thread)) return keeps_setid_bits_;
   return thread ? std::optional(thread->HasCapability(capability, file)) : std::nullopt;
@@ -52,7 +59,7 @@ bool RequestCaller::WasCheckedAgainst(const Permissions& permissions) {
     return adapter_.nodes.GetState(node_id).permissions == permissions;
   };
   // Once another client has changed them, /proc is exact and the delay is only an assumption.
-  return std::ranges::any_of(node_ids_, has_permissions) &&
+  return !is_squashed_ && std::ranges::any_of(node_ids_, has_permissions) &&
          (GetNodesCurrentTime() == TimePoint::min() || ReliesOnKernelCheck());
 }
 

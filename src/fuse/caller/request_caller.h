@@ -14,6 +14,9 @@
 
 namespace mendfs::fuse {
 
+// The user and group nobody.
+inline constexpr uint32_t kSquashedId = 65534;
+
 // Its functions must not be called after the reply.
 class RequestCaller final : public KernelCaller {
  public:
@@ -39,6 +42,9 @@ class RequestCaller final : public KernelCaller {
   bool ReliesOnEntryCheck(FileId file_id) override;
   bool AllowsDisplacement(FileId displaced_id) override;
 
+  // True for root on a mount with "-o root_squash". It has no supplementary group and no capability, and no
+  // check of the kernel stands for it.
+  bool IsSquashed() const { return is_squashed_; }
   // True if a check has needed the groups or capabilities of a thread that /proc does not show.
   bool IsUnknown() const { return has_read_thread_ && !thread_; }
   // Follows a denial. Returns true if only the kernel can decide, once a new check of its own would stand.
@@ -53,6 +59,7 @@ class RequestCaller final : public KernelCaller {
   Adapter& adapter_;
   fuse_req_t handle_;
   TimePoint arrival_time_;
+  bool is_squashed_;
   absl::InlinedVector<NodeId, 2> node_ids_;
   absl::InlinedVector<NodeLocation, 2> locations_;
   std::vector<FileId> target_directory_ids_;

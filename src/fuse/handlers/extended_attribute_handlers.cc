@@ -12,6 +12,7 @@
 #include "fuse/mount.h"
 #include "fuse/page_cache/resizes.h"
 #include "fuse/request.h"
+#include "protocol/value_rules.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -29,10 +30,11 @@ Result<> ReplyBytes(const Request& request, std::string_view bytes, size_t capac
 }
 
 std::string FormatOptions(const Adapter& adapter) {
-  return fmt::format("outage_timeout={},{}{}{}", adapter.session.cluster.timing.outage_timeout / 1s,
+  return fmt::format("outage_timeout={},{}{}{}{}{}", adapter.session.cluster.timing.outage_timeout / 1s,
                      adapter.session.reader.UsesLeases() ? "never_paused" : "no_leases",
                      adapter.buffers_writes ? ",buffered_writes" : "",
-                     adapter.caches_reads ? ",cached_reads" : "");
+                     adapter.caches_reads ? ",cached_reads" : "", adapter.squashes_root ? ",root_squash" : "",
+                     adapter.subdirectory.empty() ? "" : ",subdirectory=" + adapter.subdirectory);
 }
 
 Task<Result<>> HandleGetxattr(Request& request, fuse_ino_t node_id, std::string name, size_t capacity) {
@@ -44,6 +46,7 @@ Task<Result<>> HandleGetxattr(Request& request, fuse_ino_t node_id, std::string 
         capacity == 0 ? std::string(XATTR_SIZE_MAX, ' ') : FormatCounters(request.session.cluster.tracer),
         capacity);
   }
+  if (request.caller.IsSquashed() && IsTrustedAttributeName(name)) co_return MakeError(ENODATA);
   // The kernel announces a truncation, chown, fallocate or copy_file_range with this request.
   if (name == "security.capability" && capacity == 0) co_await PrepareResize(request, node_id);
   CO_ASSIGN_OR_RETURN(const std::string value,
@@ -63,6 +66,7 @@ Task<Result<>> HandleListxattr(Request& request, fuse_ino_t node_id, size_t capa
 
 Task<Result<>> SetAndReply(Request& request, fuse_ino_t node_id, std::string name,
                            std::optional<std::string> value, ExistenceCondition condition) {
+  if (request.caller.IsSquashed() && IsTrustedAttributeName(name)) co_return MakeError(EPERM);
   co_return request.ReplyEmpty(co_await SetExtendedAttribute(request.session, request.credentials,
                                                              request.GetFileId(node_id), std::move(name),
                                                              std::move(value), condition));

@@ -102,6 +102,8 @@ Task<Result<>> HandleDotLookup(Request& request, fuse_ino_t node_id, std::string
     const Location location{file_id, name};
     CO_ASSIGN_OR_RETURN(const DirectoryEntry parent, co_await LookUpEntry(request.session, {}, location));
     file_id = parent.file_id;
+    // The directory has been moved out of the mounted subdirectory.
+    if (file_id == kRootId && nodes.GetRootId() != kRootId) co_return ReplyStale(request);
   } else if (node_id < kAliasIdLimit || request.adapter.notifier.HasThread(request.GetThreadId())) {
     co_return ReplyStale(request);
   }
@@ -119,8 +121,12 @@ Task<Result<>> HandleDotLookup(Request& request, fuse_ino_t node_id, std::string
 
 // The kernel does not repeat mkdir, mknod or symlink after ESTALE from the lookup of the new name. It checks
 // the directory again before it sends their request.
-Task<Result<>> ReplyToDeniedLookup(Request& request, const Location& location) {
+Task<Result<>> ReplyToDeniedLookup(Request& request, const Location& location, NodeLocation node_location) {
   int error_code = EACCES;
+  // The kernel denies the search of any other caller itself.
+  if (request.caller.IsSquashed() && request.adapter.detaches_after_failed_lookup &&
+      request.adapter.nodes.HasDirectoryAt(node_location))
+    error_code = ENOMEM;
   if (co_await request.caller.WaitForNewCheck()) {
     const Result<DirectoryEntry> entry =
         co_await LookUpEntry(request.session, {}, location, LookupPurpose::kCreate);
@@ -156,17 +162,21 @@ Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string nam
       attributes.error().code = ENOMEM;
     }
   }
-  if (HasErrorCode(attributes, EACCES)) co_return co_await ReplyToDeniedLookup(request, location);
+  if (HasErrorCode(attributes, EACCES))
+    co_return co_await ReplyToDeniedLookup(request, location, found.location);
   CO_RETURN_IF_ERROR(attributes);
+  // The mounted subdirectory has been moved into a directory that has left it.
+  if (attributes->file_id == adapter.nodes.GetRootId()) co_return ReplyStale(request);
   co_await DetachChangedNode(adapter, *attributes);
   const NodeId node_id = co_await AddLookupReference(request, *attributes, found, previous_lookup);
   RecordFileName(request.GetNode(node_id), location.name);
   if (S_ISDIR(attributes->mode)) adapter.nodes.SetDirectoryName(node_id, location.name);
   if (NeedsUpdateBeforeReply(request, node_id)) co_return co_await UpdateAndReplyEntry(request, node_id);
-  // A private alias is not at the location.
+  // A private alias is not at the location. With a cached name, the kernel alone would check the search
+  // permission of a squashed caller.
   const Duration entry_timeout =
       S_ISDIR(attributes->mode) && adapter.nodes.FindNode(found.location) == node_id &&
-              MayExportName(adapter, parent)
+              !adapter.squashes_root && MayExportName(adapter, parent)
           ? adapter.leases.ExportDirectoryEntry(location, attributes->file_id, request.GetThreadId())
           : Duration();
   if (entry_timeout > Duration::zero()) {
@@ -181,6 +191,7 @@ Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string nam
 }
 
 Task<Result<>> CreateAndReply(Request& request, fuse_ino_t parent, std::string name, NewFile file) {
+  if (request.caller.IsSquashed() && (S_ISCHR(file.mode) || S_ISBLK(file.mode))) co_return MakeError(EPERM);
   const Location location{request.GetFileId(parent), std::move(name)};
   co_return ReplyNewEntry(request, {parent, location.name},
                           co_await Create(request.session, request.credentials, location, file));

@@ -55,13 +55,14 @@ FileId FindFileId(const std::filesystem::path& path, dev_t device_number) {
 }
 
 // Returns the mount's current path if it has been moved from `mount_point`.
-std::filesystem::path FindMountPoint(const std::filesystem::path& mount_point, dev_t device_number) {
+std::filesystem::path FindMountPoint(const std::filesystem::path& mount_point, dev_t device_number,
+                                     FileId root_id) {
   if (FindFileId(mount_point, device_number) != 0) return mount_point;
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "r"), endmntent);
   std::array<char, size_t{4} * PATH_MAX> line{};
   for (mntent entry{}; table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr;) {
     if (std::string_view(entry.mnt_type) == "fuse.mendfs" &&
-        FindFileId(entry.mnt_dir, device_number) == kRootId)
+        FindFileId(entry.mnt_dir, device_number) == root_id)
       return entry.mnt_dir;
   }
   return mount_point;
@@ -156,7 +157,7 @@ int Perform(int device, const std::filesystem::path& initial_mount_point, const 
   const uint64_t node_id = notification.node_id;
   std::filesystem::path mount_point;  // Only a reload needs it, and may allocate memory.
   if (notification.device_number != 0)
-    mount_point = FindMountPoint(initial_mount_point, notification.device_number);
+    mount_point = FindMountPoint(initial_mount_point, notification.device_number, notification.root_id);
   switch (notification.kind) {
     case Notification::Kind::kInvalidatePages:
       WriteNotification(device, FUSE_NOTIFY_INVAL_INODE,

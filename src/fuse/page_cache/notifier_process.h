@@ -49,6 +49,7 @@ struct Notification {
   // For a reload.
   uint64_t generation = 0;
   uint64_t file_id = 0;
+  uint64_t root_id = 0;  // The file of the mount point.
   dev_t device_number = 0;
   std::array<pid_t, 2> thread_ids{};
 

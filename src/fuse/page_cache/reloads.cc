@@ -42,6 +42,7 @@ Notification MakeReloadNotification(const Adapter& adapter, NodeId node_id) {
           .node_id = node_id,
           .generation = GetGeneration(node_id, file_id),
           .file_id = file_id,
+          .root_id = adapter.nodes.GetRootId(),
           .device_number = adapter.device_number};
 }
 

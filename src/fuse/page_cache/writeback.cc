@@ -263,7 +263,8 @@ Task<Result<>> WaitForPublishedPages(Adapter& adapter, NodeId node_id) {
     std::vector<FileId> ancestor_ids = adapter.nodes.ListAncestors(mapped_id);
     if (ancestor_ids.empty()) {
       const NodeId parent_id = adapter.nodes.GetState(mapped_id).created_parent_id;
-      ancestor_ids = parent_id == kRootNodeId ? std::vector{kRootId} : adapter.nodes.ListAncestors(parent_id);
+      ancestor_ids = parent_id == kRootNodeId ? std::vector{adapter.nodes.GetRootId()}
+                                              : adapter.nodes.ListAncestors(parent_id);
     }
     // A file without a known location may be anywhere.
     const bool may_be_below =

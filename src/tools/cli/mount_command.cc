@@ -15,6 +15,7 @@
 #include "allocator/background_thread.h"
 #include "cluster/timing.h"
 #include "fuse/mount.h"
+#include "protocol/limits.h"
 #include "tools/cli/command.h"
 #include "tools/cli/failed_mount.h"
 
@@ -29,13 +30,21 @@ struct MountArguments {
 
 constexpr std::string_view kOutageTimeoutName = "outage_timeout";
 
+// Removes each `name` and `name=VALUE` from `options`, and returns their values.
+std::vector<std::string> ExtractOptionValues(MountOptions& options, std::string_view name) {
+  const auto has_name = [name](std::string_view option) {
+    return option.substr(0, option.find('=')) == name;
+  };
+  std::vector<std::string> values;
+  for (const std::string& option : options.fuse_options | std::views::filter(has_name))
+    values.push_back(option.substr(std::min(option.size(), name.size() + 1)));
+  std::erase_if(options.fuse_options, has_name);
+  return values;
+}
+
 // As with other mount options, the last value counts.
 Result<> ExtractOutageTimeout(MountOptions& options) {
-  const auto is_timeout = [](std::string_view option) {
-    return option.substr(0, option.find('=')) == kOutageTimeoutName;
-  };
-  for (const std::string_view option : options.fuse_options | std::views::filter(is_timeout)) {
-    const std::string_view value = option.substr(std::min(option.size(), kOutageTimeoutName.size() + 1));
+  for (const std::string_view value : ExtractOptionValues(options, kOutageTimeoutName)) {
     uint32_t seconds = 0;
     const auto [end, error] = std::from_chars(value.begin(), value.end(), seconds);
     options.outage_timeout = std::chrono::seconds(seconds);
@@ -45,7 +54,18 @@ Result<> ExtractOutageTimeout(MountOptions& options) {
                        kOutageTimeoutName, value, kMaxOutageTimeout.count());
     }
   }
-  std::erase_if(options.fuse_options, is_timeout);
+  return {};
+}
+
+Result<> ExtractSubdirectory(MountOptions& options) {
+  for (const std::string& path : ExtractOptionValues(options, "subdirectory")) {
+    if (path.empty() || path.size() > kMaxPathBytes) {
+      return MakeError(
+          EINVAL, "the mount option subdirectory needs a path of 1 to {} bytes, as in subdirectory=/shows/a",
+          kMaxPathBytes);
+    }
+    options.subdirectory = path;
+  }
   return {};
 }
 
@@ -56,6 +76,8 @@ Result<> ExtractOwnOptions(MountOptions& options) {
   options.caches_reads = std::erase(options.fuse_options, "cached_reads") > 0;
   options.uses_leases = std::erase(options.fuse_options, "no_leases") == 0;
   options.is_never_paused = std::erase(options.fuse_options, "never_paused") > 0;
+  options.squashes_root = std::erase(options.fuse_options, "root_squash") > 0;
+  RETURN_IF_ERROR(ExtractSubdirectory(options));
   return ExtractOutageTimeout(options);
 }
 
@@ -63,7 +85,7 @@ Result<> ExtractOwnOptions(MountOptions& options) {
 // already.
 Result<> CheckRemount(MountOptions options) {
   const bool requests_no_leases = std::ranges::count(options.fuse_options, "no_leases") > 0;
-  std::array<char, 256> current_list{};
+  std::array<char, kMaxPathBytes + 256> current_list{};
   MountOptions current;
   if (getxattr(options.mount_point.c_str(), kOptionsAttributeName, current_list.data(),
                current_list.size() - 1) >= 0) {
@@ -83,6 +105,9 @@ Result<> CheckRemount(MountOptions options) {
     return refuse_option(fmt::format("{}={}", kOutageTimeoutName, options.outage_timeout.count()));
   if (options.buffers_writes != current.buffers_writes) return refuse_option("buffered_writes");
   if (options.caches_reads != current.caches_reads) return refuse_option("cached_reads");
+  if (options.squashes_root != current.squashes_root) return refuse_option("root_squash");
+  if (options.subdirectory != current.subdirectory)
+    return refuse_option("subdirectory=" + options.subdirectory);
   if (options.uses_leases != current.uses_leases) return refuse_option("no_leases");
   if (options.is_never_paused != current.is_never_paused && !requests_no_leases)
     return refuse_option("never_paused");

@@ -1,0 +1,17 @@
+// Finds the directory of "-o subdirectory". A mount that starts during an outage does that in its first
+// request.
+#pragma once
+
+#include <string>
+
+#include "fuse/adapter.h"
+
+namespace mendfs::fuse {
+
+// Makes `adapter.subdirectory` the root node's directory, unless a concurrent call has done so.
+Task<Result<>> ResolveMountRoot(Adapter& adapter);
+
+// Precedes the handler of a request while the root is unresolved. `name` is the request's name argument.
+Task<Result<>> ResolveRootForRequest(Adapter& adapter, std::string operation, std::string name);
+
+}  // namespace mendfs::fuse
