@@ -27,6 +27,8 @@ install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/mendfs)
 install(DIRECTORY ../docs/ TYPE DOC)
 install(DIRECTORY ../examples/library DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 
+add_subdirectory(client)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_SOURCE_GENERATOR "")
 set(CPACK_STRIP_FILES ON)
