@@ -25,7 +25,7 @@ Task<> WaitUnlessInOutage(Session& session, FileId file_id, Task<> task) {
   session.background_tasks.Spawn(RunAsCall(session, std::move(task), completion));
   session.scheduler.SetTraceId(trace_id);
   if (completion->is_finished) co_return;
-  OutageWait outage(session.cluster.GetSetOfKey(MakeInodeKey(file_id)), completion->signal);
+  OutageWait outage(session.cluster, MakeInodeKey(file_id), completion->signal);
   while (!completion->is_finished && !outage.IsConfirmed()) co_await completion->signal.Wait();
 }
 

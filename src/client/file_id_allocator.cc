@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/file_placement.h"
+#include "rpc/map_refresher.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -21,22 +23,12 @@ IdBlock GetIdBlock(FileId file_id) {
   return {static_cast<Slot>(index % kAllocatorCount), index / kAllocatorCount};
 }
 
-Slot FileIdAllocator::ChooseFileSlot(Slot entry_slot) {
-  if (cluster_.GetSetOfSlot(entry_slot).AcceptsNewFiles()) return entry_slot;
-  const uint64_t first_slot = cluster_.scheduler.DrawRandom() % kSlotCount;
-  for (size_t step = 0; step < cluster_.GetSetCount(); ++step) {
-    const auto slot = static_cast<Slot>((first_slot + step) % kSlotCount);
-    if (cluster_.GetSetOfSlot(slot).AcceptsNewFiles()) return slot;
-  }
-  return entry_slot;
-}
-
 // Prefers the entry's set, which the operation needs anyway.
 Slot FileIdAllocator::ChooseAllocator(Slot entry_slot) {
   const uint64_t first_slot = cluster_.scheduler.DrawRandom() % kAllocatorCount;
   for (size_t step = 0; step < kAllocatorCount; ++step) {
     const auto slot = static_cast<Slot>((first_slot + step) % kAllocatorCount);
-    if (cluster_.map.GetSetIndex(slot) == cluster_.map.GetSetIndex(entry_slot)) return slot;
+    if (cluster_.GetSetIndexOfSlot(slot) == cluster_.GetSetIndexOfSlot(entry_slot)) return slot;
   }
   return static_cast<Slot>(first_slot);
 }
@@ -83,6 +75,21 @@ Task<Result<>> FileIdAllocator::ReserveBlock(Slot allocator) {
   co_return {};
 }
 
+// The refusal has shown that a set is full. A set that has received slots since the last fetch may have
+// space.
+Task<bool> FileIdAllocator::MayFitElsewhere(FileId file_id, size_t attempt_count) {
+  co_await cluster_.GetMapRefresher().FetchNow();
+  const size_t refused_index = cluster_.GetSetIndexOfKey(MakeInodeKey(file_id));
+  if (attempt_count == 1) co_return true;
+  if (attempt_count >= cluster_.GetSetCount() || cluster_.GetSet(refused_index).AcceptsNewFiles())
+    co_return false;
+  for (size_t index = 0; index < cluster_.GetSetCount(); ++index) {
+    if (cluster_.GetSlotMap().GetSlotCount(index) > 0 && cluster_.GetSet(index).AcceptsNewFiles())
+      co_return true;
+  }
+  co_return false;
+}
+
 Task<Result<FileId>> FileIdAllocator::Allocate(Slot entry_slot, uint32_t shard_count) {
   while (next_serial_number_ == end_serial_number_) {
     ReplicaSet& set = cluster_.GetSetOfSlot(entry_slot);
@@ -90,7 +97,7 @@ Task<Result<FileId>> FileIdAllocator::Allocate(Slot entry_slot, uint32_t shard_c
     const auto is_awaited = [&](ReplicaSet* other) { return other == &set || other->HasQuorum(); };
     if (std::ranges::any_of(reserving_sets_, is_awaited)) {
       co_await reservation_finished_.Wait(cluster_.scheduler.GetTime() + cluster_.timing.failure_silence);
-      CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+      CO_RETURN_IF_ERROR(co_await set.GetProber().WaitForQuorum(entry_slot));
       continue;
     }
     reserving_sets_.push_back(&set);
@@ -99,7 +106,7 @@ Task<Result<FileId>> FileIdAllocator::Allocate(Slot entry_slot, uint32_t shard_c
     reservation_finished_.NotifyAll();
     CO_RETURN_IF_ERROR(result);
   }
-  co_return MakeFileId(next_serial_number_++, shard_count, ChooseFileSlot(entry_slot));
+  co_return MakeFileId(next_serial_number_++, shard_count, ChooseFileSlot(cluster_, entry_slot));
 }
 
 }  // namespace mendfs

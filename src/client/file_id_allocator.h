@@ -24,17 +24,17 @@ class FileIdAllocator {
   FileIdAllocator(ClusterClient& cluster, Proposer& proposer)
       : cluster_(cluster), proposer_(proposer), reservation_finished_(cluster.scheduler) {}
 
-  // Returns the result of store_file(file_id), a coroutine that makes the first accept of a new file. The
-  // file is in the slot of the entry that it is created under, unless that set is full or down.
+  // Returns the result of store_file(file_id), a coroutine that makes the first accept of a new file.
+  // ChooseFileSlot selects its slot.
   template <typename StoreFile>
   std::invoke_result_t<StoreFile, FileId> PlaceFile(Slot entry_slot, uint32_t shard_count,
                                                     StoreFile store_file) {
-    for (bool is_retry = false;; is_retry = true) {
+    for (size_t attempt_count = 1;; ++attempt_count) {
       CO_ASSIGN_OR_RETURN(const FileId file_id, co_await Allocate(entry_slot, shard_count));
       auto result = co_await store_file(file_id);
       if (HasErrorCode(result, kReusedIdCode)) DiscardBlock();
-      // The refusal has shown that the set is full, so the second id is on another set if there is one.
-      if (is_retry || !HasErrorCode(result, ENOSPC)) co_return result;
+      if (!HasErrorCode(result, ENOSPC) || !co_await MayFitElsewhere(file_id, attempt_count))
+        co_return result;
     }
   }
 
@@ -48,7 +48,8 @@ class FileIdAllocator {
  private:
   void DiscardBlock() { next_serial_number_ = end_serial_number_; }
   Task<Result<FileId>> Allocate(Slot entry_slot, uint32_t shard_count);
-  Slot ChooseFileSlot(Slot entry_slot);
+  // For a file whose `attempt_count`th attempt, with `file_id`, has failed with ENOSPC.
+  Task<bool> MayFitElsewhere(FileId file_id, size_t attempt_count);
   Slot ChooseAllocator(Slot entry_slot);
   // Both return the number of the first block that they have reserved for this client.
   Task<Result<uint64_t>> AddBlocks(Slot allocator, uint64_t added_count, UpdateMode mode);

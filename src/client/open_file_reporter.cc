@@ -14,6 +14,12 @@ constexpr int kMaxBurstCount = 8;
 constexpr Duration kDelayPerFile = 1us;
 constexpr int kRetriesPerOrphanLifetime = 20;
 
+// Returns false if the slot map lacks some of them, because the layout lacks their sets.
+bool MergeMovedSlots(ClusterClient& cluster, const std::vector<SlotLocation>& locations) {
+  for (const SlotLocation& location : locations) cluster.MergeSlotLocation(location);
+  return locations.empty() || !cluster.LacksSets();
+}
+
 }  // namespace
 
 OpenFileReporter::OpenFileReporter(ReplicaSet& set, ClientId client_id)
@@ -22,6 +28,7 @@ OpenFileReporter::OpenFileReporter(ReplicaSet& set, ClientId client_id)
 }
 
 std::optional<uint8_t> OpenFileReporter::FindBucket(FileId file_id) const {
+  if (!Contains(file_id)) return std::nullopt;
   return SearchBuckets(file_id, [&](uint8_t index) { return buckets_[index].file_ids.contains(file_id); });
 }
 
@@ -49,6 +56,18 @@ bool OpenFileReporter::IsReported(FileId file_id) const {
   return index && IsVersionStored(*index, insertion_versions_.at(file_id));
 }
 
+bool OpenFileReporter::HasMoved(FileId file_id) const {
+  return set_.GetCluster().GetSetIndexOfKey(MakeInodeKey(file_id)) != set_.GetIndex();
+}
+
+std::vector<FileId> OpenFileReporter::ListMovedFiles() const {
+  std::vector<FileId> file_ids;
+  for (const Bucket& bucket : buckets_)
+    std::ranges::copy_if(bucket.file_ids, std::back_inserter(file_ids),
+                         std::bind_front(&OpenFileReporter::HasMoved, this));
+  return file_ids;
+}
+
 bool OpenFileReporter::IsVersionStored(uint8_t bucket_index, uint64_t version) const {
   const auto is_current = [&](const BucketVersions& versions) { return versions[bucket_index] >= version; };
   return std::cmp_greater_equal(std::ranges::count_if(stored_versions_, is_current), kQuorumSize);
@@ -58,7 +77,8 @@ Task<> OpenFileReporter::WaitUntilReported(FileId file_id) {
   const std::optional<uint8_t> index = FindBucket(file_id);
   if (!index) co_return;
   const TimePoint deadline = StartWait(*index, insertion_versions_.at(file_id));
-  while (!IsReported(file_id) && scheduler_.GetTime() < deadline) co_await stored_.Wait(deadline);
+  while (!IsReported(file_id) && !HasMoved(file_id) && scheduler_.GetTime() < deadline)
+    co_await stored_.Wait(deadline);
 }
 
 Task<> OpenFileReporter::EraseAndWait(FileId file_id) {
@@ -89,7 +109,8 @@ Task<> OpenFileReporter::Clear() {
     if (!std::exchange(bucket.file_ids, {}).empty()) MarkChanged(bucket);
   }
   const TimePoint deadline = scheduler_.GetTime() + set_.GetTiming().round_timeout;
-  while (!IsStoredByQuorum() && set_.HasQuorum() && scheduler_.GetTime() < deadline)
+  while (!IsStoredByQuorum() && set_.HasQuorum() && !set_.GetCluster().map.IsSetRemoved(set_.GetIndex()) &&
+         scheduler_.GetTime() < deadline)
     co_await stored_.Wait(deadline);
 }
 
@@ -134,6 +155,7 @@ Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
   // The batches rotate, so that buckets that keep changing do not delay the others.
   size_t first_index = 0;
   while (true) {
+    if (set_.GetCluster().map.IsSetRemoved(set_.GetIndex())) co_return;
     const TimePoint now = scheduler_.GetTime();
     std::vector<OpenFileBucket> buckets = ListNewerBuckets(buckets_, stored_versions, first_index);
     if (buckets.empty() && (!HasFiles() || now < heartbeat_time)) {
@@ -145,10 +167,11 @@ Task<> OpenFileReporter::ReportToReplica(size_t replica_index) {
     for (const OpenFileBucket& bucket : buckets) paced_time += kDelayPerFile * std::ssize(bucket.file_ids);
     Call call(set_, KeepOpenRequest{client_id_, ++sequence_, std::move(buckets)});
     co_await call.AskReplica(replica_index, now + timing.round_timeout, /*needs_responsive=*/false);
-    const std::optional<BucketVersions>& reply = call.replies[replica_index];
+    std::optional<KeepOpenReply>& reply = call.replies[replica_index];
+    if (reply && !MergeMovedSlots(set_.GetCluster(), reply->moved_slots)) reply.reset();
     if (reply) {
       ForgetLostReports(replica_index, call.GetRecoveryCounts()[replica_index]);
-      stored_versions = *reply;
+      stored_versions = reply->versions;
       heartbeat_time = now + timing.GetHeartbeatInterval();
       expiry_time = now + timing.silent_client_lifetime - timing.GetHeartbeatInterval();
     } else if (scheduler_.GetTime() >= expiry_time) {

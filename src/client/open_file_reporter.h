@@ -20,9 +20,12 @@ class OpenFileReporter {
   // Both do nothing if the file is already in that state.
   void Insert(FileId file_id);
   void Erase(FileId file_id);
+  bool Contains(FileId file_id) const { return insertion_versions_.contains(file_id); }
+  // The files that the slot map assigns to other sets.
+  std::vector<FileId> ListMovedFiles() const;
   // Two replicas have stored a version of its bucket that has the file.
   bool IsReported(FileId file_id) const;
-  // Waits until IsReported(file_id), but for at most Timing::round_timeout.
+  // Waits until IsReported(file_id) or its slot has moved, but for at most Timing::round_timeout.
   Task<> WaitUntilReported(FileId file_id);
   // Waits until two replicas have the result of Erase, but for at most Timing::round_timeout.
   Task<> EraseAndWait(FileId file_id);
@@ -36,6 +39,7 @@ class OpenFileReporter {
   };
 
   std::optional<uint8_t> FindBucket(FileId file_id) const;
+  bool HasMoved(FileId file_id) const;
   void MarkChanged(Bucket& bucket);
   // Exempts the report of that version from pacing. Returns the deadline of the wait.
   TimePoint StartWait(uint8_t bucket_index, uint64_t version);

@@ -1,6 +1,9 @@
 #include "client/open_files.h"
 
+#include <ranges>
+
 #include "base/task_group.h"
+#include "base/test_hooks.h"
 #include "client/inodes.h"
 #include "client/session.h"
 #include "rpc/retry.h"
@@ -69,14 +72,55 @@ Task<> OpenFiles::EndRetention(FileId file_id) {
 }
 
 size_t OpenFiles::GetSetIndex(FileId file_id) const {
-  return session_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(file_id)));
+  return session_.cluster.GetSetIndexOfKey(MakeInodeKey(file_id));
+}
+
+OpenFileReporter& OpenFiles::GetReporter(FileId file_id) {
+  if (map_follower_.IsEmpty()) map_follower_.Spawn(FollowSlotMap());
+  const size_t set_index = GetSetIndex(file_id);
+  return reporters_.try_emplace(set_index, session_.cluster.GetSet(set_index), session_.proposer.GetId())
+      .first->second;
+}
+
+std::vector<OpenFileReporter*> OpenFiles::FindReporters(FileId file_id) {
+  const bool has_moved =
+      session_.cluster.GetSlotMap().GetLocation(GetSlot(MakeInodeKey(file_id))).move_id > 0;
+  const auto [begin, end] = has_moved ? std::pair(reporters_.begin(), reporters_.end())
+                                      : reporters_.equal_range(GetSetIndex(file_id));
+  std::vector<OpenFileReporter*> reporters;
+  for (auto& [set_index, reporter] : std::ranges::subrange(begin, end)) {
+    if (reporter.Contains(file_id)) reporters.push_back(&reporter);
+  }
+  return reporters;
+}
+
+Task<> OpenFiles::FollowSlotMap() {
+  ClusterClient& cluster = session_.cluster;
+  for (uint64_t version = cluster.GetSlotMap().GetVersion();;) {
+    while (version == cluster.GetSlotMap().GetVersion()) co_await cluster.map_changed.Wait();
+    session_.scheduler.SetTraceId(kNoTrace);
+    for (bool is_waiting = true; is_waiting;) {
+      version = cluster.GetSlotMap().GetVersion();
+      is_waiting = false;
+      for (auto& [set_index, reporter] : reporters_) {
+        for (const FileId file_id : reporter.ListMovedFiles()) {
+          CountBranch("open file reported to its new set");
+          if (IsEnabled(SafetyRule::kReportFollowsSlot)) GetReporter(file_id).Insert(file_id);
+          if (IsReported(file_id) || !IsEnabled(SafetyRule::kReportFollowsSlot)) {
+            reporter.Erase(file_id);
+          } else {
+            is_waiting = true;
+          }
+        }
+      }
+      // Each pass visits all open files.
+      co_await session_.scheduler.Sleep(GetMaxReportDelay() / 2);
+    }
+  }
 }
 
 void OpenFiles::ReportIfOpen(FileId file_id) {
-  if (!state_->handle_counts.contains(file_id)) return;
-  const size_t set_index = GetSetIndex(file_id);
-  reporters_.try_emplace(set_index, session_.cluster.GetSet(set_index), session_.proposer.GetId())
-      .first->second.Insert(file_id);
+  if (state_->handle_counts.contains(file_id)) GetReporter(file_id).Insert(file_id);
 }
 
 Task<> OpenFiles::ConfirmReportIfOpen(FileId file_id) {
@@ -87,14 +131,14 @@ Task<> OpenFiles::ConfirmReportIfOpen(FileId file_id) {
 
 Task<Result<>> OpenFiles::RequireReport(FileId file_id) {
   if (IsReported(file_id)) co_return {};
-  ReplicaSet& set = session_.cluster.GetSet(GetSetIndex(file_id));
+  const Key key = MakeInodeKey(file_id);
   Retry retry(session_.cluster);
   do {
-    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+    CO_RETURN_IF_ERROR(co_await session_.cluster.WaitForQuorum(key));
     co_await WaitUntilReported(file_id);
     if (IsReported(file_id)) co_return {};
   } while (co_await retry.BackOff());
-  co_return set.MakeNoQuorumError();
+  co_return session_.cluster.GetSetOfKey(key).MakeNoQuorumError();
 }
 
 Task<Result<>> OpenFiles::RequireReportAfterChange(FileId file_id, TimePoint start_time) {
@@ -113,14 +157,19 @@ bool OpenFiles::IsReported(FileId file_id) const {
 }
 
 Task<> OpenFiles::WaitUntilReported(FileId file_id) {
-  if (const auto reporter = reporters_.find(GetSetIndex(file_id)); reporter != reporters_.end())
-    co_await reporter->second.WaitUntilReported(file_id);
+  for (const OpenFileReporter* previous = nullptr; !FindReporters(file_id).empty();) {
+    OpenFileReporter& reporter = GetReporter(file_id);
+    if (std::exchange(previous, &reporter) == &reporter) break;
+    reporter.Insert(file_id);
+    co_await reporter.WaitUntilReported(file_id);
+  }
 }
 
 Task<> OpenFiles::ConfirmClose(FileId file_id) {
   if (state_->handle_counts.contains(file_id) || retention_ends_.contains(file_id)) co_return;
-  if (const auto reporter = reporters_.find(GetSetIndex(file_id)); reporter != reporters_.end())
-    co_await reporter->second.EraseAndWait(file_id);
+  TaskGroup erasures(session_.scheduler);
+  for (OpenFileReporter* reporter : FindReporters(file_id)) erasures.Spawn(reporter->EraseAndWait(file_id));
+  co_await erasures.WaitForAll();
 }
 
 Duration OpenFiles::GetMaxReportDelay() const {
@@ -137,9 +186,8 @@ Task<> OpenFiles::ReportDeferredChanges() {
     for (const FileId file_id : file_ids) {
       if (state_->handle_counts.contains(file_id)) {
         ReportIfOpen(file_id);
-      } else if (const auto reporter = reporters_.find(GetSetIndex(file_id));
-                 reporter != reporters_.end() && !retention_ends_.contains(file_id)) {
-        reporter->second.Erase(file_id);
+      } else if (!retention_ends_.contains(file_id)) {
+        for (OpenFileReporter* reporter : FindReporters(file_id)) reporter->Erase(file_id);
       }
     }
   }

@@ -71,6 +71,13 @@ class OpenFiles {
   };
 
   size_t GetSetIndex(FileId file_id) const;
+  // The reporter of the file's present set.
+  OpenFileReporter& GetReporter(FileId file_id);
+  // Those that have the file. There are several while its report follows a move.
+  std::vector<OpenFileReporter*> FindReporters(FileId file_id);
+  // Reports the files of moved slots to their new sets, and only then erases them at the old ones, which
+  // protect them until that. Never returns.
+  Task<> FollowSlotMap();
 
   Task<> EndRetention(FileId file_id);
 
@@ -79,6 +86,7 @@ class OpenFiles {
   std::map<size_t, OpenFileReporter> reporters_;           // By set index.
   absl::flat_hash_map<FileId, TimePoint> retention_ends_;  // See ReportMode::kImmediate.
   TaskScope retention_timers_;
+  TaskScope map_follower_;
 };
 
 }  // namespace mendfs

@@ -27,7 +27,7 @@ Task<Result<>> UpdateLimiter::Permit::Acquire(size_t limit) {
   }
   while (!is_granted_) {
     co_await granted_.Wait(cluster.scheduler.GetTime() + cluster.timing.round_timeout);
-    CO_RETURN_IF_ERROR(co_await cluster.GetSetOfKey(key_).WaitForQuorum());
+    CO_RETURN_IF_ERROR(co_await cluster.WaitForQuorum(key_));
   }
   co_return {};
 }

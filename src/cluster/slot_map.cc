@@ -1,5 +1,7 @@
 #include "cluster/slot_map.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 
 namespace mendfs {
@@ -12,6 +14,12 @@ uint64_t ComputeMoveDigest(Slot slot, MoveId move_id) {
 }
 
 }  // namespace
+
+SlotMap::SlotMap(size_t initial_set_count)
+    : initial_set_count_(initial_set_count), slot_counts_(initial_set_count) {
+  for (size_t index = 0; index < initial_set_count; ++index)
+    slot_counts_[index] = (kSlotCount + initial_set_count - 1 - index) / initial_set_count;
+}
 
 std::vector<SlotLocation> SlotMap::ListLocations(const RangeDigests& known_digests) const {
   std::vector<SlotLocation> locations;
@@ -28,6 +36,9 @@ bool SlotMap::Merge(const SlotLocation& location) {
   const Slot slot = location.slot;
   const MoveId known_id = GetLocation(slot).move_id;
   if (slot >= kSlotCount || location.move_id <= known_id) return false;
+  --slot_counts_[GetSetIndex(slot)];
+  slot_counts_.resize(std::max<size_t>(slot_counts_.size(), location.set_index + size_t{1}));
+  ++slot_counts_[location.set_index];
   owners_.resize(kSlotCount);
   owners_[slot] = {location.set_index, location.move_id};
   digests_[slot / kSlotsPerRange] ^=

@@ -29,13 +29,16 @@ class SlotMap {
   // One for each range of consecutive slots. It is 0 if no slot of the range has moved.
   using RangeDigests = std::array<uint64_t, kRangeCount>;
 
-  explicit SlotMap(size_t initial_set_count) : initial_set_count_(initial_set_count) {}
+  explicit SlotMap(size_t initial_set_count);
 
   size_t GetSetIndex(Slot slot) const { return GetLocation(slot).set_index; }
   SlotLocation GetLocation(Slot slot) const {
     if (slot < owners_.size() && owners_[slot].move_id > 0)
       return {slot, owners_[slot].set_index, owners_[slot].move_id};
     return {slot, static_cast<uint32_t>(slot % initial_set_count_), 0};
+  }
+  size_t GetSlotCount(size_t set_index) const {
+    return set_index < slot_counts_.size() ? slot_counts_[set_index] : 0;
   }
   // The sum of all move ids. A map with a higher version has a location that this one lacks.
   uint64_t GetVersion() const { return version_; }
@@ -53,7 +56,8 @@ class SlotMap {
   };
 
   size_t initial_set_count_;
-  std::vector<Owner> owners_;  // By slot. Empty until a slot has moved.
+  std::vector<Owner> owners_;          // By slot. Empty until a slot has moved.
+  std::vector<uint32_t> slot_counts_;  // By set index.
   RangeDigests digests_{};
   uint64_t version_ = 0;
 };

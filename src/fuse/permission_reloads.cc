@@ -10,6 +10,7 @@
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/reloads.h"
 #include "rpc/call.h"
+#include "rpc/redirects.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -108,10 +109,12 @@ Task<Result<>> RecallCachedName(Adapter& adapter, FileId directory_id) {
   CO_ASSIGN_OR_RETURN(const std::string name,
                       co_await FindDirectoryName(adapter, inode->parent_id, directory_id));
   const Key key = MakeEntryKey(inode->parent_id, name);
-  ReplicaSet& set = session.cluster.GetSetOfKey(key);
-  Call call(set, RecallLeasesRequest{key});
-  co_await call.GatherQuorum({.order = set.OrderVoters(), .initial_count = kReplicaCount});
-  co_return {};
+  co_return co_await FollowRedirects(session.cluster, GetSlot(key), [&](ReplicaSet& set) -> Task<Result<>> {
+    Call call(set, RecallLeasesRequest{key});
+    co_await call.GatherQuorum({.order = set.OrderVoters(), .initial_count = kReplicaCount});
+    if (call.IsWrongSet()) co_return MakeRedirectError(set, key);
+    co_return {};
+  });
 }
 
 bool MayExportName(Adapter& adapter, NodeId directory_id) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/slot_map.h"
 #include "mendfs/types.h"
 #include "protocol/limits.h"
 
@@ -23,19 +24,33 @@ struct OpenFileBucket {
   std::vector<FileId> file_ids;  // Strictly ascending.
 };
 
+struct KeepOpenReply {
+  BucketVersions versions{};
+  // The slots of the request's files that the replica knows to have moved away. It protects none of those
+  // files that it did not have before.
+  std::vector<SlotLocation> moved_slots;
+};
+
 // Replaces the given buckets, and shows that the client is alive. The reply is durable.
 struct KeepOpenRequest {
-  using Reply = BucketVersions;
+  using Reply = KeepOpenReply;
   ClientId client_id = 0;
   uint64_t sequence = 0;  // Rises with each request of the client.
   std::vector<OpenFileBucket> buckets;
 };
 
-// Returns the number of clients, apart from `client_id`, that have reported the file.
+struct UserCount {
+  uint32_t client_count = 0;
+  // Further clients may have reported the file only to this set, from which its slot has moved.
+  std::optional<uint32_t> previous_set_index;
+};
+
+// Counts the clients, apart from `client_id`, that have reported the file.
 struct CountOtherUsersRequest {
-  using Reply = uint32_t;
+  using Reply = UserCount;
   ClientId client_id = 0;
   FileId file_id = 0;
+  bool asks_previous_set = false;  // The replica answers although it does not serve the slot.
 };
 
 struct ClientSummary {

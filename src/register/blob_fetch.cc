@@ -99,7 +99,7 @@ Task<Result<>> FetchBatch(ReplicaSet& set, const Key& key, std::span<const BlobR
   };
   const GatherPlan plan = MakePlan(set, options);
   if (co_await call.Gather(plan, take_blobs)) co_return {};
-  if (call.CountStatus(Status::kWrongSet) > 0) co_return MakeRedirectError(set, key);
+  if (call.IsWrongSet()) co_return MakeRedirectError(set, key);
   // A healer has the offers itself. Only a set whose members have changed has retired servers.
   if (!options.is_repair && set.GetEpoch() > 0 && call.CountStatus(Status::kOk) > 0) {
     for (const OfferBlobsRequest& offer : co_await ListBlobOffers(set)) {
@@ -142,6 +142,18 @@ Task<Result<std::vector<BlobBytes>>> FetchWholeBlobs(ReplicaSet& set, const Key&
                                                      BlobFetchOptions options) {
   const std::vector<BlobRange> ranges = MakeWholeRanges(blob_ids);
   co_return co_await FetchBlobs(set, key, ranges, options);
+}
+
+Task<Result<std::vector<BlobBytes>>> FetchBlobs(ClusterClient& cluster, const Key& key,
+                                                std::span<const BlobRange> ranges) {
+  return FollowRedirects(cluster, GetSlot(key),
+                         [&key, ranges](ReplicaSet& set) { return FetchBlobs(set, key, ranges); });
+}
+
+Task<Result<std::vector<BlobBytes>>> FetchWholeBlobs(ClusterClient& cluster, const Key& key,
+                                                     std::span<const BlobId> blob_ids) {
+  return FollowRedirects(cluster, GetSlot(key),
+                         [&key, blob_ids](ReplicaSet& set) { return FetchWholeBlobs(set, key, blob_ids); });
 }
 
 Task<Result<std::vector<BlobBytes>>> FetchRetiredBlobs(ServerConnection& server, const Key& key,

@@ -20,7 +20,7 @@ Duration GetRenewalMargin(const ReplicaSet& set) { return 2 * set.GetMedianLaten
 std::vector<SilentServer> ListSilentServers(ClusterClient& cluster) {
   std::vector<SilentServer> servers;
   for (uint32_t index = 0; index < kReplicaCount * cluster.GetSetCount(); ++index) {
-    ReplicaSet* set = cluster.FindSet(index / kReplicaCount);
+    ReplicaSet* set = cluster.FindSetInUse(index / kReplicaCount);
     if (set == nullptr || servers.size() == kMaxSilentServerCount) continue;
     const Duration silence = set->GetChannel(index % kReplicaCount).GetSilence();
     if (silence >= set->GetHedgeDelay() / kMinSilenceDivisor) servers.push_back({index, silence.count()});

@@ -5,11 +5,16 @@
 #include "rpc/retry.h"
 
 namespace mendfs {
+namespace {
 
-Task<Result<ScanReplies>> ScanQuorum(ReplicaSet& set, ScanRequest request, RequestFlags flags) {
+// Fails with kIsRedirected also if the slot map assigns `slot` to another set.
+Task<Result<ScanReplies>> ScanSet(ReplicaSet& set, ScanRequest request, RequestFlags flags,
+                                  std::optional<Slot> slot) {
   Retry retry(set.GetCluster());
   do {
-    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+    CO_RETURN_IF_ERROR(co_await set.GetProber().WaitForQuorum(slot));
+    if (slot && &set.GetCluster().GetSetOfSlot(*slot) != &set)
+      co_return MakeRedirectError(set, request.begin);
     Call call(set, request, flags);
     if (!co_await call.GatherQuorum({set.OrderReplicas(set.GetCluster().scheduler.DrawRandom())})) {
       if (call.IsWrongSet()) co_return MakeRedirectError(set, request.begin);
@@ -25,10 +30,17 @@ Task<Result<ScanReplies>> ScanQuorum(ReplicaSet& set, ScanRequest request, Reque
   co_return set.MakeNoQuorumError();
 }
 
+}  // namespace
+
+Task<Result<ScanReplies>> ScanQuorum(ReplicaSet& set, ScanRequest request, RequestFlags flags) {
+  return ScanSet(set, std::move(request), flags, std::nullopt);
+}
+
 Task<Result<ScanReplies>> ScanSlot(ClusterClient& cluster, ScanRequest request) {
-  CO_RETURN_IF_ERROR(co_await cluster.WaitForQuorum(request.begin));
-  co_return co_await FollowRedirects(cluster, GetSlot(request.begin),
-                                     [&](ReplicaSet& set) { return ScanQuorum(set, request); });
+  const Slot slot = GetSlot(request.begin);
+  return FollowRedirects(cluster, slot, [slot, request = std::move(request)](ReplicaSet& set) {
+    return ScanSet(set, request, {}, slot);
+  });
 }
 
 }  // namespace mendfs

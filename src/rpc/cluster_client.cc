@@ -25,6 +25,12 @@ Task<Result<>> ClusterClient::WaitForQuorum(std::string_view key, const SetBindi
   co_return {};
 }
 
+bool ClusterClient::IsSetInUse(size_t set_index) const {
+  return slot_map_.GetSlotCount(set_index) > 0 ||
+         (set_index < GetSetCount() && map.layout_version > 0 &&
+          map.GetLayout().GetSetState(set_index) == SetState::kActive);
+}
+
 bool ClusterClient::MergeSlotLocation(const SlotLocation& location) {
   if (location.slot >= kSlotCount || location.move_id <= slot_map_.GetLocation(location.slot).move_id)
     return false;

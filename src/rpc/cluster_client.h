@@ -71,6 +71,11 @@ class ClusterClient {
   // Like ReplicaSet::WaitForQuorum for the set of `key`, and continues at the next one if its slot moves.
   Task<Result<>> WaitForQuorum(std::string_view key, const SetBinding& binding = {});
 
+  // False for a set without slots that is joining, draining or removed. It may be down, and no call needs it.
+  bool IsSetInUse(size_t set_index) const;
+  // Returns null unless the set is in use, and this process has used it.
+  ReplicaSet* FindSetInUse(size_t set_index) { return IsSetInUse(set_index) ? FindSet(set_index) : nullptr; }
+
   const SlotMap& GetSlotMap() const { return slot_map_; }
   // These three notify `map_changed` and return true if they change the layout or the slot map. A location
   // takes effect once the layout has its set.

@@ -74,6 +74,7 @@ struct ReplyHeader {
   Epoch epoch = 0;
   uint32_t history_digest = 0;  // Of the replica's membership.
   uint8_t free_reserve_percent = 100;
+  uint8_t used_percent = 0;              // Of the capacity of the set. It includes the reserve.
   bool is_catching_up = false;           // The replica is learning records that it missed.
   uint32_t sync_microseconds = 0;        // SyncLatency::GetEstimate, or a longer ReadProgress::GetStall.
   uint32_t queue_microseconds = 0;       // RequestQueue::GetDelay.

@@ -31,8 +31,10 @@ class MapRefresher {
     if (extension.layout_version > 0 || extension.slot_map_version > 0 || extension.redirect)
       CompareVersions(extension, source);
   }
-  // Returns when the fetches that are due have ended, or after Timing::round_timeout.
-  Task<> WaitForFetch();
+  // Some reply has shown that the layout has changed, so this process and a server may have different maps.
+  bool HasSeenChanges() const { return has_seen_changes_; }
+  // Fetches what replies have offered without the usual delay. Waits for at most Timing::round_timeout.
+  Task<> FetchNow();
 
  private:
   struct Offer {
@@ -44,6 +46,7 @@ class MapRefresher {
   };
 
   void CompareVersions(const HeaderExtension& extension, const ReplySource& source);
+  void ExpediteFetch();
   Task<> FetchOffers();
   Task<> FetchOffer(Offer offer);
   // A redirect has named a set that the layouts of this process and of its sender lack. Pings other servers.
@@ -53,8 +56,8 @@ class MapRefresher {
   std::optional<Offer> offer_;  // The newest that has not been fetched.
   // A redirect corrects one slot at once. The others can wait, so a rebalance costs few fetches.
   TimePoint next_fetch_time_ = TimePoint::min();
-  bool is_fetching_ = false;
-  Signal layout_offered_;
+  bool has_seen_changes_ = false;
+  Signal fetch_expedited_;
   Signal fetch_finished_;
   TaskScope fetches_;
   TaskScope layout_search_;

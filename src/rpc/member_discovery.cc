@@ -12,6 +12,7 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxConcurrentCalls = 32;
+constexpr size_t kMapSourceSetCount = 2;
 // In round timeouts. Every client of a set that is down searches, so the pause grows.
 constexpr int kMaxPauseFactor = 16;
 
@@ -20,7 +21,7 @@ constexpr int kMaxPauseFactor = 16;
 void MemberDiscovery::StartSearch() {
   ClusterClient& cluster = set_.GetCluster();
   const TimePoint now = cluster.scheduler.GetTime();
-  if (now < retry_time_) return;
+  if (now < retry_time_ || cluster.map.IsSetRemoved(set_index_)) return;
   const bool is_retry = now < next_search_time_;
   // A member that answers reports the others.
   if (is_retry && !AreAllChannelsFailing()) return;
@@ -47,6 +48,13 @@ bool MemberDiscovery::HasOtherMemberIndex(size_t server_index) const {
   });
 }
 
+// The set may have been drained and switched off. The header of any server's reply reveals that.
+bool MemberDiscovery::IsMapSource(size_t member_index) const {
+  const size_t set_count = set_.GetCluster().GetSetCount();
+  const size_t distance = (member_index / kReplicaCount + set_count - set_index_) % set_count;
+  return distance >= 1 && distance <= kMapSourceSetCount && AreAllChannelsFailing();
+}
+
 Task<> MemberDiscovery::SearchServers(bool is_retry) {
   ClusterClient& cluster = set_.GetCluster();
   const TimePoint start_time = cluster.scheduler.GetTime();
@@ -63,8 +71,10 @@ Task<> MemberDiscovery::SearchServers(bool is_retry) {
   for (size_t count = cluster.map.GetServerCount(); count > 0 && set_.GetMembership().epoch == epoch;
        --count) {
     const size_t index = count - 1;
-    const bool is_candidate = asks_all || index >= cluster.map.GetMemberCount() || HasOtherMemberIndex(index);
-    if (!is_candidate || answered_indexes_.contains(index)) continue;
+    const std::optional<size_t> member_index = cluster.map.FindInitialMemberIndex(index);
+    const bool is_candidate =
+        asks_all || !member_index || HasOtherMemberIndex(index) || IsMapSource(*member_index);
+    if (!is_candidate || cluster.map.IsServerRemoved(index) || answered_indexes_.contains(index)) continue;
     calls.Spawn(AskServer(index));
     co_await calls.WaitUntilBelow(kMaxConcurrentCalls);
   }

@@ -24,6 +24,8 @@ class MemberDiscovery {
   bool AreAllChannelsFailing() const;
   // The server is a known member, and has refused the connection for that member index.
   bool HasOtherMemberIndex(size_t server_index) const;
+  // The initial member at `member_index` is asked for its slot map before the full search.
+  bool IsMapSource(size_t member_index) const;
   Task<> SearchServers(bool is_retry);
   Task<> AskServer(size_t server_index);
 

@@ -122,6 +122,8 @@ Task<Result<>> QuorumProber::WaitForQuorum(std::optional<Slot> slot) {
   const Duration initial_probed_duration = probed_duration_;
   OutageWait wait(set_, interval_ended_);
   while (!set_.HasQuorum() && (!slot || set_.GetCluster().GetSetIndexOfSlot(*slot) == set_.GetIndex())) {
+    if (!slot && set_.GetCluster().map.IsSetRemoved(set_.GetIndex()))
+      co_return MakeError(EROFS, "replica set {} has been removed", set_.GetIndex());
     ExtendSeries();
     if (WaitsForOutages() ? !wait.CheckRefusal()
                           : IsOutageConfirmed(probed_duration_ - initial_probed_duration)) {

@@ -90,6 +90,8 @@ class ReplicaSet {
   bool IsMisconfigured() const;
   // A quorum is reachable and no replica is known to be full.
   bool AcceptsNewFiles() const;
+  // From the latest reply of a voter.
+  std::optional<int> GetUsedPercent() const { return used_percent_; }
   // No two replicas lacked the space in their latest replies.
   bool HasSpace(SpaceNeed need) const;
   // Calls ClusterClient::handle_recall, and then tells the replica.
@@ -121,6 +123,7 @@ class ReplicaSet {
   Duration median_latency_{};
   TimePoint latency_expiry_;
   bool has_received_reply_ = false;
+  std::optional<int> used_percent_;
   Epoch epoch_ = 0;
   Membership membership_;
   HistoryFilter history_filter_;

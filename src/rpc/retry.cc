@@ -18,7 +18,7 @@ bool MayBeRefused(ClusterClient& cluster, TimePoint min_time) {
   const TimePoint now = cluster.scheduler.GetTime();
   const CallContext* call = cluster.tracer.calls.FindCurrentCall();
   for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
-    if (cluster.FindSet(index) == nullptr) continue;
+    if (cluster.FindSetInUse(index) == nullptr) continue;
     const TimePoint loss_time = cluster.GetSet(index).GetQuorumLossTime();
     if (loss_time < min_time || loss_time > now) continue;
     if (now - loss_time >= cluster.timing.quorum_timeout ||

@@ -306,7 +306,7 @@ TEST_F(SilentClientTest, FilesBeyondTheLimitOfTheirBucketAreReported) {
     co_await Sleep(1min);
     EXPECT_TRUE(co_await DoesFileExist());
     const CountOtherUsersRequest request{session.proposer.GetId(), file_id_};
-    EXPECT_EQ((co_await CallReplica(session.cluster.GetSet(0), 0, request)).value(), 0);
+    EXPECT_EQ((co_await CallReplica(session.cluster.GetSet(0), 0, request)).value().client_count, 0);
     handle_.reset();
     co_await Sleep(2 * kMaxDeletionDelay);
     EXPECT_FALSE(co_await DoesFileExist());

@@ -9,6 +9,8 @@
 #include "client/operations.h"
 #include "client/operations/get_capacity.h"
 #include "client/permissions.h"
+#include "rpc/map_refresher.h"
+#include "rpc/redirects.h"
 
 namespace mendfs {
 namespace {
@@ -32,8 +34,10 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
   const ByteRange range{offset, offset + length};
   std::optional<SetCapacity> capacity;
   if (!options.makes_hole || !options.keeps_size) {
-    CO_ASSIGN_OR_RETURN(capacity,
-                        co_await GetSetCapacity(session.cluster.GetSetOfKey(MakeInodeKey(file_id))));
+    // A request for the status is never redirected.
+    co_await session.cluster.GetMapRefresher().FetchNow();
+    CO_ASSIGN_OR_RETURN(
+        capacity, co_await FollowRedirects(session.cluster, GetSlot(MakeInodeKey(file_id)), GetSetCapacity));
   }
   const auto allocate = [&](Proposal& proposal, const Inode& current) -> Result<> {
     RETURN_IF_ERROR(CheckLockIntent(credentials, proposal));

@@ -104,12 +104,13 @@ PageLeases::RecallDelay PageLeases::Attempt::TryDelayRecall(ContentVersion versi
 Task<PageLeases::LeasePointer> PageLeases::JoinLease(FileId file_id) {
   for (auto found = leases_.find(file_id); found != leases_.end(); found = leases_.find(file_id)) {
     const LeasePointer lease = found->second;
+    EndLeaseIfMoved(*lease);
     if (!lease->is_ending || (lease->delay_count > 0 && !lease->is_invalidating)) co_return lease;
     co_await lease->changed.Wait();
   }
-  const LeasePointer lease(new Lease{file_id, Signal(scheduler_)});
+  const LeasePointer lease(new Lease{file_id, GetSet(file_id), Signal(scheduler_)});
   leases_[file_id] = lease;
-  const size_t set_index = session_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(file_id)));
+  const size_t set_index = lease->set.GetIndex();
   const bool is_renewing = file_ids_by_set_.contains(set_index);
   file_ids_by_set_[set_index].insert(file_id);
   const TraceId trace_id = scheduler_.GetTraceId();
@@ -151,7 +152,7 @@ Task<Result<>> PageLeases::ReadUnderLease(FileId file_id, PageReader read_pages)
   int attempt_index = 0;
   BlobParts known_parts;
   do {
-    CO_RETURN_IF_ERROR(co_await GetSet(file_id).WaitForQuorum());
+    CO_RETURN_IF_ERROR(co_await session_.cluster.WaitForQuorum(MakeInodeKey(file_id)));
     CO_ASSIGN_OR_RETURN(const bool is_leased,
                         co_await TryRead(file_id, attempt_index++, known_parts, read_pages));
     if (is_leased) co_return {};
@@ -185,7 +186,7 @@ Task<> PageLeases::RequestGrants(std::vector<LeasePointer> leases, size_t min_gr
       lease->changed.NotifyAll();
     }
   };
-  ReplicaSet& set = GetSet(leases.front()->file_id);
+  ReplicaSet& set = leases.front()->set;
   const TimePoint start_time = scheduler_.GetTime();
   Call call(set, std::move(request));
   // A client keeps its two replicas, so that their leases have no gap.
@@ -209,7 +210,15 @@ Task<> PageLeases::RequestGrants(std::vector<LeasePointer> leases, size_t min_gr
     }
     if (lease.page_version && !lease.is_ending && !SetCacheDeadline(lease, *lease.page_version))
       lease.is_ending = true;
+    EndLeaseIfMoved(lease);
   }
+}
+
+void PageLeases::EndLeaseIfMoved(Lease& lease) {
+  if (lease.is_ending || &lease.set == &GetSet(lease.file_id)) return;
+  CountBranch("page lease ended by a move");
+  lease.is_ending = true;
+  lease.changed.NotifyAll();
 }
 
 Task<> PageLeases::RenewLeasesOfSet(size_t set_index) {
@@ -217,7 +226,9 @@ Task<> PageLeases::RenewLeasesOfSet(size_t set_index) {
   for (TimePoint start_time = scheduler_.GetTime(); !file_ids.empty();) {
     co_await scheduler_.SleepUntil(start_time + timing_.GetPageRenewalInterval());
     start_time = scheduler_.GetTime();
-    std::erase_if(file_ids, [this](FileId file_id) { return !leases_.contains(file_id); });
+    std::erase_if(file_ids, [&](FileId file_id) {
+      return !leases_.contains(file_id) || leases_.at(file_id)->set.GetIndex() != set_index;
+    });
     std::vector<LeasePointer> leases;
     for (const FileId file_id : file_ids) {
       const LeasePointer& lease = leases.emplace_back(leases_.at(file_id));
@@ -266,7 +277,7 @@ Task<> PageLeases::RunLease(LeasePointer lease) {
   }
   const ReleasePageLeaseRequest release{MakeInodeKey(lease->file_id)};
   for (size_t index = 0; index < kReplicaCount && is_invalidated; ++index) {
-    if (lease->release_mask[index]) GetSet(lease->file_id).GetChannel(index).SendOneWay(release);
+    if (lease->release_mask[index]) lease->set.GetChannel(index).SendOneWay(release);
   }
   leases_.erase(lease->file_id);
   lease->changed.NotifyAll();

@@ -85,6 +85,7 @@ class PageLeases {
     TimePoint GetExpiry(ContentVersion chosen_version) const;
 
     FileId file_id = 0;
+    ReplicaSet& set;  // All grants are from this one. The lease ends if its slot moves.
     Signal changed;
     std::array<Grant, kReplicaCount> grants{};
     std::bitset<kReplicaCount> release_mask;
@@ -103,6 +104,7 @@ class PageLeases {
   };
 
   ReplicaSet& GetSet(FileId file_id) { return session_.cluster.GetSetOfKey(MakeInodeKey(file_id)); }
+  void EndLeaseIfMoved(Lease& lease);
   // The time at which the invalidation must begin, unless the lease is renewed.
   TimePoint GetEndTime(const Lease& lease, ContentVersion version) const;
   bool SetCacheDeadline(const Lease& lease, ContentVersion version);
@@ -110,7 +112,7 @@ class PageLeases {
   // Returns false if the read must be repeated.
   Task<Result<bool>> TryRead(FileId file_id, int attempt_index, BlobParts& known_parts,
                              PageReader read_pages);
-  // REQUIRES: the files are in one set.
+  // REQUIRES: the leases have the same set.
   Task<> RequestGrants(std::vector<LeasePointer> leases, size_t min_grant_count);
   void AddGrant(Lease& lease, size_t replica_index, const PageLeaseGrant& reply, TimePoint start_time);
   Task<> RenewLeasesOfSet(size_t set_index);

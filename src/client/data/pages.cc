@@ -38,9 +38,8 @@ Task<Result<std::vector<PagePointer>>> LoadPages(Session& session, const Key& in
     pages.push_back(session.pages.Touch(MakeBlobKey(inode_key, map.pages[index].blob), now));
     if (pages.back() == nullptr) missing_ids.push_back(map.pages[index].blob);
   }
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<BlobBytes> blobs,
-      co_await FetchWholeBlobs(session.cluster.GetSetOfKey(inode_key), inode_key, missing_ids));
+  CO_ASSIGN_OR_RETURN(const std::vector<BlobBytes> blobs,
+                      co_await FetchWholeBlobs(session.cluster, inode_key, missing_ids));
   for (size_t index = 0; index < blobs.size(); ++index) {
     CO_ASSIGN_OR_RETURN(Extents extents, DecodePage(blobs[index].GetView()));
     const auto page = std::make_shared<const Extents>(std::move(extents));

@@ -64,7 +64,7 @@ Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot
     if (pieces.back().bytes.GetSize() == 0) missing_ranges.push_back(part);
   }
   CO_ASSIGN_OR_RETURN(const std::vector<BlobBytes> blobs,
-                      co_await FetchBlobs(session.cluster.GetSetOfKey(key), key, missing_ranges));
+                      co_await FetchBlobs(session.cluster, key, missing_ranges));
   if (known_parts != nullptr) known_parts->clear();
   auto next_blob = blobs.begin();
   for (size_t index = 0; index < pieces.size(); ++index) {

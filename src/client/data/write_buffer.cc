@@ -56,7 +56,7 @@ Result<> WriteBuffer::AddWrite(const std::shared_ptr<BufferedWriter>& writer, co
 Task<> WriteBuffer::WaitForSpace(FileId file_id) {
   if (buffered_bytes_ <= kMaxBufferedBytes || !HasWrites(file_id)) co_return;
   SealLastWrite(*files_.at(file_id));
-  OutageWait outage(session_.cluster.GetSetOfKey(MakeInodeKey(file_id)), write_finished_);
+  OutageWait outage(session_.cluster, MakeInodeKey(file_id), write_finished_);
   while (buffered_bytes_ > kMaxBufferedBytes && HasWrites(file_id) && outage.CheckInterrupt())
     co_await write_finished_.Wait();
 }
@@ -92,7 +92,7 @@ std::optional<UnsentWrite> WriteBuffer::FindUnsentWrite(FileId file_id) const {
 
 Task<Result<>> WriteBuffer::WaitForWrites(FileId file_id, std::shared_ptr<File> file, size_t write_count) {
   const uint64_t target_count = file->finished_count + write_count;
-  OutageWait outage(session_.cluster.GetSetOfKey(MakeInodeKey(file_id)), write_finished_);
+  OutageWait outage(session_.cluster, MakeInodeKey(file_id), write_finished_);
   while (file->finished_count < target_count) {
     CO_RETURN_IF_ERROR(outage.CheckInterrupt());
     // The writes have their own timeout, but this wait counts towards that of the caller's next steps.

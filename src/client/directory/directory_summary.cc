@@ -7,6 +7,7 @@
 #include "client/change_times.h"
 #include "client/directory/read_shards.h"
 #include "client/inodes.h"
+#include "rpc/map_refresher.h"
 
 namespace mendfs {
 namespace {
@@ -53,8 +54,11 @@ std::vector<Key> ListUnpublishedShards(Session& session, FileId directory_id, co
   const std::vector<uint32_t>& set_indexes = directory.unpublished_set_indexes;
   if (set_indexes.empty() || !IsEnabled(SafetyRule::kStatReadsUnpublishedShards)) return {};
   std::vector<Key> guard_keys = MakeGuardKeys(directory_id);
+  // The replicas have named the sets by their own slot maps.
+  const bool may_maps_differ = session.cluster.GetMapRefresher().HasSeenChanges();
   std::erase_if(guard_keys, [&](const Key& key) {
-    return std::ranges::count(set_indexes, session.cluster.map.GetSetIndex(GetSlot(key))) == 0 ||
+    return (!may_maps_differ &&
+            std::ranges::count(set_indexes, session.cluster.GetSetIndexOfKey(key)) == 0) ||
            WasJustRead(session, key);
   });
   return guard_keys;

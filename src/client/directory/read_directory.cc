@@ -52,8 +52,7 @@ Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& fir
   request.listed_guard_key = guard_key;
   request.shown_stamp_clock = session.cluster.shown_stamp_clock;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto replies,
-                        co_await ScanQuorum(session.cluster.GetSetOfKey(prefix), request));
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await ScanSlot(session.cluster, request));
     CO_RETURN_IF_ERROR(AddCandidates(replies[0], replies[1], page));
     const bool is_sparse = page.candidates.size() * kSparseRowsPerCandidate < page.row_count;
     if (!page.next_key || !is_sparse || page.candidates.size() >= row_limit) co_return {};

@@ -10,14 +10,16 @@
 #include "protocol/scan_merge.h"
 #include "register/quorum_scan.h"
 #include "rpc/call.h"
+#include "rpc/redirects.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
 namespace {
 
-// The guard keys belong to one set. At least two lists of the result have an element for each.
-Task<Result<ShardLists>> FetchShards(Session& session, ReadShardsRequest request, size_t attempt_index = 0) {
-  ReplicaSet& set = session.cluster.GetSetOfKey(request.keys.front());
+// At least two lists of the result have an element for each key. Fails with kIsRedirected unless `set` serves
+// all of them.
+Task<Result<ShardLists>> FetchShards(Session& session, ReplicaSet& set, ReadShardsRequest request,
+                                     size_t attempt_index = 0) {
   if (!set.HasQuorum()) {
     // The outage may have ended long ago, and no other call need have noticed that.
     for (size_t index = 0; index < kReplicaCount; ++index) set.GetChannel(index).Probe();
@@ -33,9 +35,19 @@ Task<Result<ShardLists>> FetchShards(Session& session, ReadShardsRequest request
     // The first two voters get each accept first, so they usually agree.
     const GatherPlan plan{attempt_index == 0 ? set.OrderVoters() : set.OrderReplicas(attempt_index)};
     if (co_await call.Gather(plan, has_quorum)) co_return std::move(call.replies);
+    if (call.IsWrongSet()) co_return MakeRedirectError(set, request.keys.front());
     if (!co_await retry.BackOff()) break;
   }
   co_return set.MakeNoQuorumError();
+}
+
+Task<Result<ShardReplies>> FetchShard(Session& session, const Key& guard_key, bool is_observation,
+                                      size_t attempt_index = 0) {
+  CO_ASSIGN_OR_RETURN(const ShardLists lists,
+                      co_await FollowRedirects(session.cluster, GetSlot(guard_key), [&](ReplicaSet& set) {
+                        return FetchShards(session, set, {{guard_key}, is_observation}, attempt_index);
+                      }));
+  co_return SelectShard(lists, 0);
 }
 
 Task<Result<>> RecordLatestStamp(Session& session, Key guard_key, ShardReplies replies, Clock known_clock) {
@@ -46,9 +58,8 @@ Task<Result<>> RecordLatestStamp(Session& session, Key guard_key, ShardReplies r
     if (stamp) session.shard_cache.RecordStamp(GetFileId(guard_key), *stamp);
     if (!HasErrorCode(stamp, EAGAIN) || !co_await retry.BackOff())
       co_return stamp.map([](const ShardStamp&) {});
-    CO_ASSIGN_OR_RETURN(const ShardLists lists,
-                        co_await FetchShards(session, {{guard_key}, /*is_observation=*/true}, attempt_index));
-    replies = SelectShard(lists, 0);
+    CO_ASSIGN_OR_RETURN(replies,
+                        co_await FetchShard(session, guard_key, /*is_observation=*/true, attempt_index));
   }
 }
 
@@ -77,8 +88,7 @@ Task<Result<>> RecordOutgoingRenames(Session& session, const Key& guard_key) {
   TaskGroup reads(session.scheduler);
   for (std::optional<Key> begin = prefix; begin;) {
     const ScanRequest request{*begin, GetPrefixEnd(prefix), kMaxBatchCount};
-    CO_ASSIGN_OR_RETURN(const auto replies,
-                        co_await ScanQuorum(session.cluster.GetSetOfKey(prefix), request));
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await ScanSlot(session.cluster, request));
     const MergedScan merged = MergeScans(replies[0], replies[1]);
     for (const ScanRowPair& pair : merged.pairs) {
       const ScanRow& row = pair.first != nullptr ? *pair.first : *pair.second;
@@ -100,22 +110,26 @@ Task<Result<>> RecordShard(Session& session, Key guard_key, ShardReplies replies
   if (std::ranges::any_of(replies, &ShardSummary::outgoing_count)) {
     renames = co_await RecordOutgoingRenames(session, guard_key);
     // Includes the renames whose receipts have been dropped meanwhile.
-    CO_ASSIGN_OR_RETURN(const ShardLists lists,
-                        co_await FetchShards(session, {{guard_key}, /*is_observation=*/true}));
-    replies = SelectShard(lists, 0);
+    CO_ASSIGN_OR_RETURN(replies, co_await FetchShard(session, guard_key, /*is_observation=*/true));
   }
   CO_RETURN_IF_ERROR(co_await RecordLatestStamp(session, guard_key, std::move(replies), known_clock));
   co_return renames;
 }
 
-Task<Result<>> ReadShardsOfSet(Session& session, const std::vector<Key>& guard_keys,
+Task<Result<>> ReadMovedShard(Session& session, Key guard_key, Clock known_clock) {
+  CO_ASSIGN_OR_RETURN(ShardReplies replies, co_await FetchShard(session, guard_key, /*is_observation=*/true));
+  co_return co_await RecordShard(session, guard_key, std::move(replies), known_clock);
+}
+
+Task<Result<>> ReadShardsOfSet(Session& session, ReplicaSet& set, const std::vector<Key>& guard_keys,
                                const DirectorySummary& known) {
-  CO_ASSIGN_OR_RETURN(const ShardLists lists,
-                      co_await FetchShards(session, {guard_keys, /*is_observation=*/true}));
+  const Result<ShardLists> lists = co_await FetchShards(session, set, {guard_keys, /*is_observation=*/true});
+  if (!lists && lists.error().code != kIsRedirected) co_return tl::unexpected(lists.error());
   TaskGroup reads(session.scheduler);
   for (size_t index = 0; index < guard_keys.size(); ++index) {
     const Clock known_clock = FindShardState(known.shards, GetSlot(guard_keys[index])).clock;
-    reads.Spawn(RecordShard(session, guard_keys[index], SelectShard(lists, index), known_clock));
+    reads.Spawn(lists ? RecordShard(session, guard_keys[index], SelectShard(*lists, index), known_clock)
+                      : ReadMovedShard(session, guard_keys[index], known_clock));
   }
   co_return co_await reads.Join();
 }
@@ -132,14 +146,13 @@ DirectorySummary GetKnownSummary(Session& session, FileId directory_id) {
 }  // namespace
 
 Task<Result<ShardReplies>> ReadShard(Session& session, const Key& guard_key) {
-  ReplicaSet& set = session.cluster.GetSetOfKey(guard_key);
   Retry retry(session.cluster);
   do {
-    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
-    if (const Result<ShardLists> lists = co_await FetchShards(session, {{guard_key}}))
-      co_return SelectShard(*lists, 0);
+    CO_RETURN_IF_ERROR(co_await session.cluster.WaitForQuorum(guard_key));
+    if (Result<ShardReplies> replies = co_await FetchShard(session, guard_key, /*is_observation=*/false))
+      co_return replies;
   } while (co_await retry.BackOff());
-  co_return set.MakeNoQuorumError();
+  co_return session.cluster.GetSetOfKey(guard_key).MakeNoQuorumError();
 }
 
 Task<bool> ReadAvailableShards(Session& session, FileId directory_id) {
@@ -150,9 +163,10 @@ Task<bool> ReadAvailableShards(Session& session, FileId directory_id, std::vecto
   const TimePoint start_time = session.scheduler.GetTime();
   const DirectorySummary known = GetKnownSummary(session, directory_id);
   std::map<size_t, std::vector<Key>> keys_by_set;
-  for (const Key& key : guard_keys) keys_by_set[session.cluster.map.GetSetIndex(GetSlot(key))].push_back(key);
+  for (const Key& key : guard_keys) keys_by_set[session.cluster.GetSetIndexOfKey(key)].push_back(key);
   TaskGroup reads(session.scheduler);
-  for (const auto& [set_index, keys] : keys_by_set) reads.Spawn(ReadShardsOfSet(session, keys, known));
+  for (const auto& [set_index, keys] : keys_by_set)
+    reads.Spawn(ReadShardsOfSet(session, session.cluster.GetSet(set_index), keys, known));
   const bool is_complete = (co_await reads.Join()).has_value();
   for (const Key& key : guard_keys) session.shard_cache.RecordReadTime(key, start_time);
   co_return is_complete;
@@ -162,7 +176,7 @@ Task<Result<>> ReadAllShards(Session& session, FileId directory_id) {
   Retry retry(session.cluster);
   do {
     for (const Key& guard_key : MakeGuardKeys(directory_id))
-      CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(guard_key).WaitForQuorum());
+      CO_RETURN_IF_ERROR(co_await session.cluster.WaitForQuorum(guard_key));
     if (co_await ReadAvailableShards(session, directory_id)) co_return {};
   } while (co_await retry.BackOff());
   co_return MakeError(EROFS, "a shard of directory {:x} has no quorum", directory_id);

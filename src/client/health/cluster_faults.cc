@@ -41,7 +41,7 @@ Task<> LogClusterIncidents(ClusterClient& cluster) {
     co_await cluster.scheduler.Sleep(cluster.timing.GetIncidentSampleInterval());
     Faults faults;
     for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
-      if (ReplicaSet* set = cluster.FindSet(index)) AddSetFaults(*set, faults);
+      if (ReplicaSet* set = cluster.FindSetInUse(index)) AddSetFaults(*set, faults);
     }
     log.Update(faults, cluster.scheduler.GetTime());
   }

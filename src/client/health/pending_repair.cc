@@ -40,7 +40,7 @@ void RecordRevivedName(Session& session, Proposal& proposal, const Key& entry_ke
   if (current == nullptr || !MayBeRevivedName(session, entry_key)) return;
   const Slot slot = GetSlot(entry_key);
   const auto is_in_same_set = [&](Slot recorded_slot) {
-    return session.cluster.map.GetSetIndex(recorded_slot) == session.cluster.map.GetSetIndex(slot);
+    return session.cluster.GetSetIndexOfSlot(recorded_slot) == session.cluster.GetSetIndexOfSlot(slot);
   };
   if (std::ranges::any_of(ListRecoveredNameSlots(*current), is_in_same_set)) return;
   auto& inode = proposal.Modify().GetOrCreate<Inode>();

@@ -27,6 +27,7 @@ class SetReporter {
     // A command that ends at once sends nothing, and a new client does not connect to all sets together.
     co_await scheduler_.Sleep(interval / kStartDivisor * static_cast<int>(set_index_ + 1));
     while (true) {
+      while (!cluster_.IsSetInUse(set_index_)) co_await cluster_.map_changed.Wait();
       co_await UpdateReport();
       if (scheduler_.GetTime() < next_probe_time_)
         co_await survey_started_.Wait(scheduler_.GetTime() + interval / kRetryDivisor);
@@ -131,11 +132,15 @@ class SetReporter {
 Task<> ReportReachability(ClusterClient& cluster, std::string client_name) {
   MENDFS_CHECK(!cluster.handle_survey);
   const auto reporters = std::make_shared<std::deque<SetReporter>>();
-  cluster.handle_survey = [reporters](size_t set_index) { (*reporters)[set_index].HandleSurvey(); };
-  TaskGroup tasks(cluster.scheduler);
-  for (size_t index = 0; index < cluster.GetSetCount(); ++index)
-    tasks.Spawn(reporters->emplace_back(cluster, index, client_name).Run());
-  co_await tasks.WaitForAll();
+  cluster.handle_survey = [reporters](size_t set_index) {
+    if (set_index < reporters->size()) (*reporters)[set_index].HandleSurvey();
+  };
+  TaskScope tasks;
+  while (true) {
+    for (size_t index = reporters->size(); index < cluster.GetSetCount(); ++index)
+      tasks.Spawn(reporters->emplace_back(cluster, index, client_name).Run());
+    co_await cluster.map_changed.Wait();
+  }
 }
 
 }  // namespace mendfs

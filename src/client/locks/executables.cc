@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "client/operations.h"
 #include "rpc/call.h"
+#include "rpc/map_refresher.h"
+#include "rpc/redirects.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -17,17 +20,54 @@ constexpr int kPollsPerReportDelay = 20;
 FileId MakeExecutionMarker(FileId file_id) { return file_id | MakeFileId(0, 2, 0); }
 FileId MakeWriterMarker(FileId file_id) { return file_id | MakeFileId(0, 4, 0); }
 
-Task<Result<bool>> IsReported(Session& session, FileId marker, UserScope scope) {
-  ReplicaSet& set = session.cluster.GetSetOfKey(MakeInodeKey(marker));
-  const ClientId excluded_id = scope == UserScope::kOtherClients ? session.proposer.GetId() : 0;
-  Retry retry(session.cluster);
+// Merges the replies of two replicas.
+Task<Result<UserCount>> CountUsers(ReplicaSet& set, CountOtherUsersRequest request) {
+  const Key key = MakeInodeKey(request.file_id);
+  const std::optional<Slot> slot = request.asks_previous_set ? std::nullopt : std::optional(GetSlot(key));
+  Retry retry(set.GetCluster());
   do {
-    CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
-    Call call(set, CountOtherUsersRequest{excluded_id, marker});
-    if (co_await call.GatherQuorum({.order = set.OrderVoters()}))
-      co_return std::ranges::any_of(call.replies, [](const auto& count) { return count.value_or(0) > 0; });
+    CO_RETURN_IF_ERROR(co_await set.GetProber().WaitForQuorum(slot));
+    if (slot && &set != &set.GetCluster().GetSetOfSlot(*slot)) co_return MakeRedirectError(set, key);
+    Call call(set, request);
+    if (!co_await call.GatherQuorum({.order = set.OrderVoters()})) {
+      if (call.IsWrongSet()) co_return MakeRedirectError(set, key);
+      continue;
+    }
+    UserCount merged;
+    for (const std::optional<UserCount>& reply : call.replies) {
+      if (!reply) continue;
+      merged.client_count = std::max(merged.client_count, reply->client_count);
+      merged.previous_set_index = std::max(merged.previous_set_index, reply->previous_set_index);
+    }
+    co_return merged;
   } while (co_await retry.BackOff());
   co_return set.MakeNoQuorumError();
+}
+
+Task<Result<bool>> IsReported(Session& session, FileId marker, UserScope scope) {
+  ClusterClient& cluster = session.cluster;
+  const ClientId excluded_id = scope == UserScope::kOtherClients ? session.proposer.GetId() : 0;
+  const auto count_at_owner = [&] {
+    return FollowRedirects(cluster, GetSlot(MakeInodeKey(marker)),
+                           [&](ReplicaSet& set) { return CountUsers(set, {excluded_id, marker}); });
+  };
+  CO_ASSIGN_OR_RETURN(UserCount count, co_await count_at_owner());
+  for (std::optional<size_t> asked_index;
+       count.client_count == 0 && count.previous_set_index && count.previous_set_index != asked_index;) {
+    CountBranch("marker searched at the previous set");
+    asked_index = count.previous_set_index;
+    co_await cluster.GetMapRefresher().FetchNow();
+    if (*asked_index >= cluster.GetSetCount())
+      co_return MakeError(EROFS, "the layout lacks replica set {}", *asked_index);
+    if (cluster.map.IsSetRemoved(*asked_index)) break;
+    CO_ASSIGN_OR_RETURN(count, co_await CountUsers(cluster.GetSet(*asked_index),
+                                                   {excluded_id, marker, /*asks_previous_set=*/true}));
+    // A client erases its marker at the previous set only after the owner has stored it.
+    if (count.client_count == 0) {
+      CO_ASSIGN_OR_RETURN(count, co_await count_at_owner());
+    }
+  }
+  co_return count.client_count > 0;
 }
 
 Task<Result<>> WaitUntilUnreported(Session& session, FileId marker, std::string_view use, UserScope scope,

@@ -393,7 +393,7 @@ Task<FileLocks::Attempt> FileLocks::TrySetLock(LockCaller caller, FileLockReques
   // RecordRemovedLink covers only the unlinks that follow.
   if (GetHolders(caller.file_id).empty()) co_await session_.settle_queue.Flush(caller.file_id);
   HolderPointer holder = FindHolder(caller, request.family);
-  OutageWait outage(session_.cluster.GetSetOfKey(MakeInodeKey(caller.file_id)), update_finished_);
+  OutageWait outage(session_.cluster, MakeInodeKey(caller.file_id), update_finished_);
   while (holder && holder->is_updating) {
     CO_RETURN_IF_ERROR(outage.CheckRefusal());
     co_await update_finished_.Wait();

@@ -30,7 +30,7 @@ Task<Result<>> PlaceLockIntent(Session& session, const Key& inode_key, const Loc
 Task<Result<>> AttemptChange(Session& session, Credentials& credentials, const LockFencesByKey& fences,
                              const Key& key, absl::FunctionRef<Task<Result<>>()> change) {
   // An intent whose commit key is unreachable would keep the locks from being evicted.
-  CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(key).WaitForQuorum());
+  CO_RETURN_IF_ERROR(co_await session.cluster.WaitForQuorum(key));
   // An inode has one intent, so the holders of its ranges and their threads would fence each other.
   const auto queue_lock = co_await WaitInOperationQueue(session, fences.begin()->first);
   const Intent intent{session.proposer.MakeOperationId(), key};

@@ -8,6 +8,7 @@
 #include "client/transaction/materialize.h"
 #include "protocol/value_rules.h"
 #include "rpc/call.h"
+#include "rpc/map_refresher.h"
 
 namespace mendfs {
 namespace {
@@ -23,9 +24,10 @@ Result<> CheckNewFile(const NewFile& file) {
 }
 
 // Guards are written after the commit, when a lack of space may no longer refuse them.
-Task<Result<>> CheckSetAcceptsGuard(ReplicaSet& set, SpaceNeed max_space_need) {
+Task<Result<>> CheckSetAcceptsGuard(ClusterClient& cluster, const Key& guard_key, SpaceNeed max_space_need) {
   const SpaceNeed space_need = std::min(SpaceNeed::kNewName, max_space_need);
-  CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+  CO_RETURN_IF_ERROR(co_await cluster.WaitForQuorum(guard_key));
+  ReplicaSet& set = cluster.GetSetOfKey(guard_key);
   if (set.HasSpace(space_need)) co_return {};
   // The latest replies may be old.
   Call call(set, PingRequest{});
@@ -37,8 +39,10 @@ Task<Result<>> CheckSetAcceptsGuard(ReplicaSet& set, SpaceNeed max_space_need) {
 uint32_t ChooseShardCount(const Session& session, FileId parent_id, const NewFile& file) {
   if (!S_ISDIR(file.mode)) return 1;
   if (file.shard_count != 0) return file.shard_count;
-  return parent_id == kRootId ? ChooseDefaultShardCount(session.cluster.GetSetCount())
-                              : GetShardCount(parent_id);
+  if (parent_id != kRootId) return GetShardCount(parent_id);
+  const ClusterMap& map = session.cluster.map;
+  const auto is_active = [&](size_t set_index) { return map.IsSetActive(set_index); };
+  return ChooseDefaultShardCount(std::ranges::count_if(map.ListRemainingSetIndexes(), is_active));
 }
 
 std::optional<Intent> PredictRename(Session& session, const Location& location, const Link& link) {
@@ -67,12 +71,15 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
   if (S_ISDIR(file.mode)) {
     // A directory that cannot be materialized is refused before it commits.
     for (const Key& guard_key : MakeGuardKeys(file_id))
-      CO_RETURN_IF_ERROR(
-          co_await CheckSetAcceptsGuard(session.cluster.GetSetOfKey(guard_key), file.max_space_need));
+      CO_RETURN_IF_ERROR(co_await CheckSetAcceptsGuard(session.cluster, guard_key, file.max_space_need));
   }
   const Link link{file_id, session.proposer.MakeOperationId(), file.mode & S_IFMT};
   Creation creation{MakeInode(credentials, directory, file.mode, session.scheduler.GetWallTime()),
                     session.proposer.MakeBallot(MakeInodeKey(file_id))};
+  const Slot file_slot = GetSlot(MakeInodeKey(file_id));
+  if (const size_t set_index = session.cluster.GetSetIndexOfSlot(file_slot);
+      set_index != session.cluster.map.GetInitialSetIndex(file_slot))
+    creation.ballot_set_index = set_index;
   creation.inode.link_ids = {link.id};
   creation.inode.device = file.device;
   creation.inode.symlink_target = file.symlink_target;
@@ -122,6 +129,9 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) co_return MakeError(EEXIST);
   const Key key = MakeEntryKey(location.directory_id, location.name);
+  // A new client has only just learned that the set count has changed.
+  if (S_ISDIR(file.mode) && location.directory_id == kRootId)
+    co_await session.cluster.GetMapRefresher().FetchNow();
   const CreateRequest request{session, credentials, location,      file,
                               key,     *directory,  existing_link, keep_open};
   co_return co_await session.file_ids.PlaceFile(

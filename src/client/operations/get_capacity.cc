@@ -6,9 +6,44 @@
 #include "base/task_group.h"
 #include "client/operations.h"
 #include "rpc/call.h"
+#include "rpc/map_refresher.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
+namespace {
+
+std::vector<size_t> ListSetsInUse(const ClusterClient& cluster) {
+  std::vector<size_t> set_indexes = cluster.map.ListRemainingSetIndexes();
+  std::erase_if(set_indexes, [&](size_t index) { return !cluster.IsSetInUse(index); });
+  return set_indexes;
+}
+
+// A draining set adds no capacity, and its data will take that of the others.
+Task<Result<Capacity>> SumCapacities(ClusterClient& cluster, const std::vector<size_t>& set_indexes) {
+  std::vector<SetCapacity> capacities(set_indexes.size());
+  const auto read_capacity = [&](size_t index) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(capacities[index], co_await GetSetCapacity(cluster.GetSet(set_indexes[index])));
+    co_return {};
+  };
+  TaskGroup calls(cluster.scheduler);
+  for (size_t index = 0; index < set_indexes.size(); ++index) calls.Spawn(read_capacity(index));
+  CO_RETURN_IF_ERROR(co_await calls.Join());
+  Capacity sum;
+  uint64_t draining_bytes = 0;
+  for (size_t index = 0; index < set_indexes.size(); ++index) {
+    const SetCapacity& capacity = capacities[index];
+    if (cluster.map.IsSetActive(set_indexes[index])) {
+      sum.total_bytes += capacity.total_bytes;
+      sum.free_bytes += capacity.free_bytes;
+    } else {
+      draining_bytes += capacity.data_bytes;
+    }
+  }
+  sum.free_bytes -= std::min(sum.free_bytes, draining_bytes);
+  co_return sum;
+}
+
+}  // namespace
 
 Task<Result<SetCapacity>> GetSetCapacity(ReplicaSet& set) {
   Retry retry(set.GetCluster());
@@ -28,18 +63,14 @@ Task<Result<SetCapacity>> GetSetCapacity(ReplicaSet& set) {
 }
 
 Task<Result<Capacity>> GetCapacity(Session& session) {
-  Capacity sum;
-  const auto add_set = [&](ReplicaSet& set) -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(const SetCapacity capacity, co_await GetSetCapacity(set));
-    sum.total_bytes += capacity.total_bytes;
-    sum.free_bytes += capacity.free_bytes;
-    co_return {};
-  };
-  TaskGroup calls(session.scheduler);
-  for (size_t set_index = 0; set_index < session.cluster.GetSetCount(); ++set_index)
-    calls.Spawn(add_set(session.cluster.GetSet(set_index)));
-  CO_RETURN_IF_ERROR(co_await calls.Join());
-  co_return sum;
+  ClusterClient& cluster = session.cluster;
+  while (true) {
+    const std::vector<size_t> set_indexes = ListSetsInUse(cluster);
+    Result<Capacity> capacity = co_await SumCapacities(cluster, set_indexes);
+    // The replies may have revealed further sets, or that a silent one is no longer in use.
+    co_await cluster.GetMapRefresher().FetchNow();
+    if (set_indexes == ListSetsInUse(cluster)) co_return capacity;
+  }
 }
 
 }  // namespace mendfs

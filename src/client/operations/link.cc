@@ -75,7 +75,7 @@ Task<Result<Attributes>> CreateHardLink(Session& session, const Credentials& cre
   // Settles this session's earlier unlinks of the file, so that the link count is current.
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetAttributes(session, file_id));
   const LinkRequest request{file_id, MakeEntryKey(location.directory_id, location.name), directory};
-  CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(request.entry_key).WaitForQuorum());
+  CO_RETURN_IF_ERROR(co_await session.cluster.WaitForQuorum(request.entry_key));
   CO_RETURN_IF_ERROR(co_await LinkFile(session, credentials, request));
   // The link has committed, so a failure to read the new attributes must not fail the call.
   co_return (co_await GetAttributes(session, file_id)).value_or(attributes);

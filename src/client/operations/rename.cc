@@ -166,7 +166,7 @@ Task<Result<>> AttemptRename(RenameRequest& request) {
   }
   if (request.queue_lock && !request.queue_lock->IsHeld()) co_await request.queue_lock->Acquire();
   // An intent whose commit key is unreachable would make the source unreadable too.
-  CO_RETURN_IF_ERROR(co_await session.cluster.GetSetOfKey(request.destination_key).WaitForQuorum());
+  CO_RETURN_IF_ERROR(co_await session.cluster.WaitForQuorum(request.destination_key));
   session.proposer.StartPrepare(request.destination_key);
   CO_ASSIGN_OR_RETURN(HeldLink held, co_await HoldSourceLink(request));
   auto& [link, intent, is_new_file] = held;

@@ -44,7 +44,7 @@ Task<Result<>> CloseShard(Session& session, const Key& guard_key, const Intent& 
     Call call(session.cluster.GetSetOfKey(guard_key),
               ScanRequest{*begin, GetPrefixEnd(prefix), kMaxBatchCount, guard_key});
     std::array<bool, kReplicaCount> is_replica_empty{};
-    begin.reset();
+    const std::optional<Key> page_begin = std::exchange(begin, std::nullopt);
     const bool is_empty = co_await call.Gather({.initial_count = kReplicaCount}, [&] {
       size_t empty_count = 0;
       for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -56,7 +56,9 @@ Task<Result<>> CloseShard(Session& session, const Key& guard_key, const Intent& 
       }
       return empty_count >= kQuorumSize;
     });
-    if (!is_empty) co_return MakeError(ECANCELED);
+    if (is_empty) continue;
+    if (!call.IsRedirected()) co_return MakeError(ECANCELED);
+    begin = page_begin;
   }
   co_return {};
 }

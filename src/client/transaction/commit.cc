@@ -123,7 +123,8 @@ class Commit {
 
   Task<Result<>> CheckDisplacement(Link link) {
     // Other clients may still reach that set, and would see the old link count.
-    if (ExposesUnlink(link)) CO_RETURN_IF_ERROR(co_await GetSetOfFile(link).WaitForQuorum());
+    if (ExposesUnlink(link))
+      CO_RETURN_IF_ERROR(co_await session_.cluster.WaitForQuorum(MakeInodeKey(link.file_id)));
     CO_RETURN_IF_ERROR(co_await CheckStickyBit(session_, credentials_, *change_.directory, link.file_id));
     if (!link.IsDirectory()) co_return {};
     const Intent intent{change_.receipt.id, change_.key, link.id};

@@ -27,7 +27,7 @@ bool IsPermanentlyAborted(const Key& key, const Intent& intent, const Snapshot& 
 
 bool HasSetWithoutQuorum(ClusterClient& cluster) {
   for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
-    if (cluster.FindSet(index) != nullptr && !cluster.GetSet(index).HasQuorum()) return true;
+    if (cluster.FindSetInUse(index) != nullptr && !cluster.GetSet(index).HasQuorum()) return true;
   }
   return false;
 }

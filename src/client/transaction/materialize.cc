@@ -72,17 +72,26 @@ Task<Result<>> MaterializeKey(Session& session, Key key, const Key& entry_key, F
   });
 }
 
+// The epochs of different sets are unrelated. The creator uses its ballot only at the set whose epoch it has.
+Epoch GetRequiredEpoch(Session& session, const Key& key, const Creation& creation) {
+  const size_t set_index =
+      creation.ballot_set_index.value_or(session.cluster.map.GetInitialSetIndex(GetSlot(key)));
+  return set_index == session.cluster.GetSetIndexOfKey(key) ? creation.ballot.epoch : 0;
+}
+
 // Later ballots must be above the creation's. Only replies raise a set's epoch, so that a value with an epoch
 // that no replica has makes one name unusable, and not the whole set.
-Task<Result<SnapshotPointer>> ReadInEpoch(Session& session, const Key& key, Epoch epoch) {
+Task<Result<SnapshotPointer>> ReadInEpoch(Session& session, const Key& key, const Creation& creation) {
   Retry retry(session.cluster);
   do {
     Result<SnapshotPointer> snapshot = co_await session.reader.Read(key);
+    const Epoch epoch = GetRequiredEpoch(session, key, creation);
     if (!snapshot || session.cluster.GetSetOfKey(key).GetEpoch() >= epoch) co_return snapshot;
     CountBranch("materialization waits for an epoch");
     co_await ExceedLostEpoch(session.cluster.GetSetOfKey(key), epoch);
   } while (co_await retry.BackOff());
-  co_return MakeError(EROFS, "no replica of {} has reached epoch {} of its creation", FormatKey(key), epoch);
+  co_return MakeError(EROFS, "no replica of {} has reached epoch {} of its creation", FormatKey(key),
+                      creation.ballot.epoch);
 }
 
 // Waits in `lock` while other clients materialize the inode. Returns false if the caller has to do so.
@@ -91,8 +100,7 @@ Task<Result<bool>> WaitForMaterialization(Session& session, const Key& inode_key
   bool is_leader = false;
   for (int count = 1;; ++count) {
     // A read does not preempt the creator.
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                        co_await ReadInEpoch(session, inode_key, creation.ballot.epoch));
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInEpoch(session, inode_key, creation));
     if (HoldsOtherFile(snapshot->value, creation)) co_return false;
     if (snapshot->value.HasContent() || is_leader) co_return snapshot->value.HasContent();
     const LockReply reply = co_await lock.Acquire();

@@ -216,7 +216,7 @@ Task<> ReleaseLocks(Adapter& adapter, NodeId node_id, Task<> release) {
   if (writers == nullptr || !NeedsProgramLocks(adapter, node_id, *writers))
     co_return co_await DetachInOutage(adapter.session, adapter.nodes.GetFileId(node_id), std::move(release));
   adapter.SpawnTask(ReleaseAfterSave(adapter, node_id, writers, std::move(release)));
-  OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress);
+  OutageWait outage = MakeOutageWait(adapter, node_id);
   while (writers->deferred_release_count > 0 && writers->save_result && !outage.IsConfirmed())
     co_await adapter.node_progress.Wait();
 }
@@ -225,8 +225,8 @@ Task<Result<>> WaitForDeferredReleases(Adapter& adapter, NodeId node_id) {
   const std::shared_ptr<WriterState> writers = adapter.nodes.GetState(node_id).writers.lock();
   if (writers == nullptr || writers->deferred_release_count == 0) co_return {};
   const uint64_t save_count = writers->started_save_count + 1;
-  for (OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress);
-       writers->deferred_release_count > 0; co_await adapter.node_progress.Wait()) {
+  for (OutageWait outage = MakeOutageWait(adapter, node_id); writers->deferred_release_count > 0;
+       co_await adapter.node_progress.Wait()) {
     CO_RETURN_IF_ERROR(outage.CheckRefusal());
     if (writers->finished_save_count >= save_count) CO_RETURN_IF_ERROR(writers->save_result);
   }

@@ -302,7 +302,7 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
           co_await ReloadDiscardedFields(request, node_id, *attributes, /*has_notified=*/false));
     if (attributes) co_return *attributes;
   }
-  for (OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress); node.is_updating;
+  for (OutageWait outage = MakeOutageWait(adapter, node_id); node.is_updating;
        co_await adapter.node_progress.Wait())
     CO_RETURN_IF_ERROR(outage.CheckRefusal());
   if (node.pin != nullptr) co_return co_await UpdatePinnedNode(request, node_id, reply_use);

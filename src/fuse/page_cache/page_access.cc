@@ -8,6 +8,10 @@ ReplicaSet& GetSetOfNode(Adapter& adapter, NodeId node_id) {
   return adapter.session.cluster.GetSetOfKey(MakeInodeKey(adapter.nodes.GetFileId(node_id)));
 }
 
+OutageWait MakeOutageWait(Adapter& adapter, NodeId node_id) {
+  return {adapter.session.cluster, MakeInodeKey(adapter.nodes.GetFileId(node_id)), adapter.node_progress};
+}
+
 PageAccess::PageAccess(Adapter& adapter, NodeId node_id, AccessMode mode)
     : adapter_(adapter),
       node_id_(node_id),
@@ -27,7 +31,7 @@ bool PageAccess::HasTurn() const {
 
 Task<Result<>> PageAccess::WaitForTurn() {
   if (HasTurn()) co_return {};
-  for (OutageWait outage(GetSetOfNode(adapter_, node_id_), adapter_.node_progress); !HasTurn();
+  for (OutageWait outage = MakeOutageWait(adapter_, node_id_); !HasTurn();
        co_await adapter_.node_progress.Wait())
     CO_RETURN_IF_ERROR(outage.CheckRefusal());
   co_return {};

@@ -9,6 +9,8 @@ namespace mendfs::fuse {
 
 // The set whose outage prolongs the waits of the node's requests.
 ReplicaSet& GetSetOfNode(Adapter& adapter, NodeId node_id);
+// For a wait on Adapter::node_progress.
+OutageWait MakeOutageWait(Adapter& adapter, NodeId node_id);
 
 // Orders a node's page reads, saves, own changes and updates by arrival. Only page reads overlap each other.
 // The holder must not wait for the kernel.

@@ -149,9 +149,10 @@ Task<Result<Buffer>> ReadLeasedPages(Request& request, NodeId node_id, FileInfo 
   TaskScope signal_detection;
   if (request.session.cluster.timing.WaitsForOutages())
     signal_detection.Spawn(DetectInterruptedSplice(request));
-  const ReplicaSet& set = GetSetOfNode(adapter, node_id);
+  const Key key = MakeInodeKey(adapter.nodes.GetFileId(node_id));
   while (true) {
     const Result<Buffer> result = co_await TryReadLeasedPages(request, node_id, info, range);
+    const ReplicaSet& set = request.session.cluster.GetSetOfKey(key);
     const bool is_transient = HasErrorCode(result, EROFS) || HasErrorCode(result, EBUSY) ||
                               (HasErrorCode(result, EIO) && !set.HasQuorum());
     if (!is_transient || adapter.is_stopping || set.IsMisconfigured() || request.call.PollInterrupt() ||

@@ -222,7 +222,7 @@ Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer byte
   if (!std::exchange(writers->is_saving, true)) adapter.SpawnTask(SavePages(adapter, node_id, writers));
   ++writers->writeback_count;
   // The kernel's wait for the reply is uninterruptible, so within the limit it ends at the first failure.
-  OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress);
+  OutageWait outage = MakeOutageWait(adapter, node_id);
   // The save may wait for the change of another mount, which waits for an invalidation.
   const auto may_wait = [&] {
     return writers->save_result && !adapter.kernel_pages.IsInvalidating(node_id) && !outage.IsConfirmed();
@@ -247,7 +247,7 @@ Task<Result<>> WaitForSavedPages(Adapter& adapter, NodeId node_id, ByteRange ran
   };
   if (writers == nullptr || !has_unsaved_page()) co_return {};
   const uint64_t save_count = writers->started_save_count + 1;
-  for (OutageWait outage(GetSetOfNode(adapter, node_id), adapter.node_progress);
+  for (OutageWait outage = MakeOutageWait(adapter, node_id);
        has_unsaved_page() && writers->finished_save_count < save_count; co_await adapter.node_progress.Wait())
     CO_RETURN_IF_ERROR(outage.CheckRefusal());
   co_return has_unsaved_page() ? writers->save_result : Result<>();

@@ -55,7 +55,7 @@ GatedRequest MakeGatedRequest(const RequestType& request, RequestFlags flags) {
     // A renewal of several leases is refused only for the files that the set does not own.
     if (request.keys.size() == 1) add_key(request.keys.front());
   } else if constexpr (std::is_same_v<RequestType, CountOtherUsersRequest>) {
-    add_key(MakeInodeKey(request.file_id));
+    if (!request.asks_previous_set) add_key(MakeInodeKey(request.file_id));
   } else if constexpr (std::is_same_v<RequestType, AnnounceUnlinkRequest>) {
     gated.flags = {};
     add_key(request.unlink.inode_key);

@@ -29,6 +29,23 @@ std::optional<int64_t> CountNanoseconds(std::optional<Duration> duration) {
   return duration ? std::optional(duration->count()) : std::nullopt;
 }
 
+// See KeepOpenReply::moved_slots.
+std::vector<SlotLocation> ListMovedSlots(const SlotGates& gates, const std::vector<OpenFileBucket>& buckets) {
+  std::vector<SlotLocation> locations;
+  if (gates.GetStored().empty()) return locations;
+  std::bitset<kSlotCount> is_visited;
+  for (const OpenFileBucket& bucket : buckets) {
+    for (const FileId file_id : bucket.file_ids) {
+      const auto slot = static_cast<Slot>(file_id % kSlotCount);
+      if (is_visited[slot]) continue;
+      is_visited.set(slot);
+      const std::optional<SlotLocation> location = gates.FindLocation(slot);
+      if (location && gates.IsForeign(slot)) locations.push_back(*location);
+    }
+  }
+  return locations;
+}
+
 }  // namespace
 
 Task<Outcome<Membership>> Server::Handle(const Caller& /*caller*/, const PingRequest& /*request*/) const {
@@ -243,11 +260,12 @@ Task<Outcome<ServerStatus>> Server::Handle(const Caller& /*caller*/, const Probe
   co_return GetStatus();
 }
 
-Task<Outcome<BucketVersions>> Server::Handle(const Caller& /*caller*/, const KeepOpenRequest& request) {
+Task<Outcome<KeepOpenReply>> Server::Handle(const Caller& /*caller*/, const KeepOpenRequest& request) {
   const Outcome<BucketVersions> versions =
       heal_context_.open_files.Merge(request.client_id, request.sequence, {}, request.buckets);
   co_await replica_.WaitUntilDurable();
-  co_return versions;
+  if (!versions) co_return tl::unexpected(versions.error());
+  co_return KeepOpenReply{*versions, ListMovedSlots(replica_.gates, request.buckets)};
 }
 
 Task<Outcome<ListClientsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
@@ -262,9 +280,11 @@ Task<Outcome<FetchOpenFilesRequest::Reply>> Server::Handle(const Caller& /*calle
   co_return heal_context_.open_files.ListBuckets(request);
 }
 
-Task<Outcome<uint32_t>> Server::Handle(const Caller& /*caller*/,
-                                       const CountOtherUsersRequest& request) const {
-  co_return heal_context_.open_files.CountOtherUsers(request.client_id, request.file_id);
+Task<Outcome<UserCount>> Server::Handle(const Caller& /*caller*/,
+                                        const CountOtherUsersRequest& request) const {
+  const SlotGate gate = replica_.gates.Get(GetSlot(MakeInodeKey(request.file_id)));
+  co_return UserCount{heal_context_.open_files.CountOtherUsers(request.client_id, request.file_id),
+                      gate.keeps_orphans ? std::optional(gate.other_set_index) : std::nullopt};
 }
 
 Task<Outcome<SilentHolders>> Server::Handle(const Caller& /*caller*/,

@@ -159,6 +159,7 @@ ReplyHeader Server::MakeReplyHeader(const Caller& caller) {
           .epoch = identity.IsVoting() ? identity.GetEpoch() : 0,
           .history_digest = identity.GetMetadata().membership.ComputeHistoryDigest(),
           .free_reserve_percent = replica_.space.GetFreeReservePercent(),
+          .used_percent = replica_.space.GetUsedPercent(),
           .is_catching_up = replica_.IsCatchingUp(),
           .sync_microseconds = to_microseconds(
               std::max(replica_.store.GetSyncLatency().GetEstimate(), replica_.store.GetReadStall())),

@@ -88,11 +88,11 @@ class Server {
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const ReachabilityReport& request);
   Task<Outcome<EmptyReply>> Handle(const Caller& caller, const SurveyClientsRequest& request);
   Task<Outcome<ServerStatus>> Handle(const Caller& caller, const ProbeDiskRequest& request);
-  Task<Outcome<BucketVersions>> Handle(const Caller& caller, const KeepOpenRequest& request);
+  Task<Outcome<KeepOpenReply>> Handle(const Caller& caller, const KeepOpenRequest& request);
   Task<Outcome<ListClientsRequest::Reply>> Handle(const Caller& caller, const ListClientsRequest& request);
   Task<Outcome<FetchOpenFilesRequest::Reply>> Handle(const Caller& caller,
                                                      const FetchOpenFilesRequest& request) const;
-  Task<Outcome<uint32_t>> Handle(const Caller& caller, const CountOtherUsersRequest& request) const;
+  Task<Outcome<UserCount>> Handle(const Caller& caller, const CountOtherUsersRequest& request) const;
   Task<Outcome<SilentHolders>> Handle(const Caller& caller, const FindSilentHoldersRequest& request);
   Task<Outcome<HelloReply>> Handle(const Caller& caller, const HelloRequest& request);
   Task<Outcome<DigestReply>> Handle(const Caller& caller, const DigestRequest& request);

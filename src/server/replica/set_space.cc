@@ -65,6 +65,12 @@ uint8_t SetSpace::GetFreeReservePercent() const {
   return percent == 100 && GetPeerAvailableBytes(store_.GetSpace().data_bytes) == 0 ? 99 : percent;
 }
 
+uint8_t SetSpace::GetUsedPercent() const {
+  const SpaceReport report = MakeReport();
+  const uint64_t bytes_per_percent = std::max<uint64_t>(report.set_capacity_bytes / 100, 1);
+  return 100 - std::min<uint64_t>(report.set_available_bytes / bytes_per_percent, 100);
+}
+
 SpaceReport SetSpace::MakeReport() const {
   const StoreSpace space = store_.GetSpace();
   SpaceReport report{

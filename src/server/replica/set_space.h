@@ -23,6 +23,8 @@ class SetSpace {
 
   // Like Store::GetFreeReservePercent, but below 100 if any member has no space for more data.
   uint8_t GetFreeReservePercent() const;
+  // The share of the set's capacity that writes can no longer use, rounded up.
+  uint8_t GetUsedPercent() const;
   SpaceReport MakeReport() const;
 
  private:
