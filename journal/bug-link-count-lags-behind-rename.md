@@ -32,16 +32,21 @@ A learner, a handover and a replica whose log may be incomplete copy the announc
 
 The first design erased an announcement at any accept of an orphan. That accept need not be chosen, and can even be the delayed first accept of a `PublishFile`, from before the link.
 
-### Open: a salvage that drops the announcement
+### A salvage that drops the announcement
 
-`KnownIssueLinkCountSurvivesTheSalvageOfItsAnnouncement` damages the row on one holder while the other is down and the third replica has missed it. The count is old until that holder returns or the entry's set settles the rename.
-It is not impossible to fix, because the receipt survives. None of these was built:
+`LinkCountSurvivesTheSalvageOfItsAnnouncement` damages the row on one holder while the other is down and the third replica has missed it. The count was old until that holder returned or the entry's set settled the rename.
+The receipt survives, so that can be fixed.
 
 | option | fault |
 |---|---|
 | The salvaged replica votes only after the copy from both peers. | Beside a dead disk the set never regains its quorum, and `server recover` may then lose changes. |
 | It votes, but refuses all inodes of files until that copy. | It does not know the inode of the lost row, so every file of the set fails. After a replacement of the other holder the copy is empty, and the count still old. |
-| It asks every set for the unsettled receipts that displace its inodes, and refuses link counts until then. | Right, but it needs a new request, and a reply that marks the count as unknown. A counter of the rows, which survives a salvage, would limit this to real losses. |
+| It asks every set for the unsettled receipts that displace its inodes, and refuses link counts until then. | Right, but it needs a reply that marks the count as unknown, and a mount needs the attributes for nearly every call anyway. |
+| **Chosen: it asks every set for those receipts before it votes.** | One new request, and no change of a read. The replica stays out while any set has no quorum. A counter of the rows, which survives a salvage, limits that to real losses. |
+
+A starting replica answers that request once its log is verified, so two sets that each have a dead disk and such a loss do not wait for each other. `server recover` ends the wait.
+An announcement could also be lost *before* its commit, which the receipts would then miss. So a client relies on an announcement only if its commit ends within one lease of it, and the replica reads the receipts a lease after its start.
+The test of that rule shows only that a late commit waits, and not the whole interleaving.
 
 ### If the file's set has no quorum
 

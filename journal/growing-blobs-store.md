@@ -55,8 +55,8 @@ A transfer now has one more blob, and a further run starts at a blob that is dra
 
 ## Costs and limits
 
-- Damage that the parity cannot restore erases up to 1 MiB, where it erased one piece. Beside a dead disk that loses intact writes, which is a known issue.
-  A cluster test showed it, and was first changed to write backwards; its forward form is now an expected failure. A fix must keep the intact fragments, serve them, and let heal fill the gap.
+- Damage that the parity cannot restore first erased up to 1 MiB, where it had erased one piece. Beside a dead disk that lost intact writes.
+  A cluster test showed it, and was first changed to write backwards. [Gaps](gaps-in-blobs.md) fixed it.
 - Until the join, a read of a MiB is 128 reads on four threads, and one more copy.
 - Pieces of 32 KiB or more are joined only when their segment is sparse, so their row keeps up to 32 locations.
 - The import from a store that was set aside takes the cold segments first and the log in order. It keeps a segment with a fragment whose beginning it lacks, until a whole pass imports nothing.

@@ -121,6 +121,10 @@ enum class SafetyRule : uint8_t {
   kAnnouncedUnlinkExcludesLeases,  // The same under a lease.
   kAnnouncedUnlinkIsDurable,       // The same after a restart of the inode's replicas.
   kAnnouncedUnlinksAreCopied,      // The same after the loss of a disk.
+  kLostAnnouncementsAreRestored,   // The same after a salvage of the index.
+  kAnnouncementCoversOneLease,     // The same for a commit that follows the restoration.
+  kDamageSparesIntactChunks,       // A bad block destroys the last copy of other writes.
+  kHealJoinsPartialBlobs,          // Intact writes stay on one disk.
   kAnnouncedUnlinkEndsWithFence,   // The same if the rename commits after a pause.
   kGuardRefusesAccepts,
   kMoveChecksAncestors,

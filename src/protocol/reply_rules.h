@@ -30,6 +30,16 @@ inline bool IsWellFormedReply(std::type_identity<ListAnnouncedUnlinksRequest> /*
                               const ListAnnouncedUnlinksRequest::Reply& reply) {
   return std::ranges::all_of(reply, &AnnouncedUnlink::IsValid);
 }
+inline bool IsWellFormedReply(std::type_identity<ListPendingUnlinksRequest> /*type*/,
+                              const PendingUnlinks& reply) {
+  return std::ranges::all_of(reply.unlinks, &AnnouncedUnlink::IsValid);
+}
+inline bool IsWellFormedReply(std::type_identity<ListBlobRangesRequest> /*type*/,
+                              const ListBlobRangesRequest::Reply& reply) {
+  return std::ranges::all_of(reply, [](const BlobRange& range) {
+    return range.length > 0 && uint64_t{range.offset} + range.length <= range.blob.size;
+  });
+}
 inline bool IsWellFormedReply(std::type_identity<ScanLostRangeRequest> /*type*/, const ScanReply& reply) {
   return IsWellFormedReply(std::type_identity<ScanRequest>(), reply);
 }

@@ -74,6 +74,8 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<SkipPeerRequest>{52},
     CodeOf<GetPublicationAgeRequest>{53},
     CodeOf<ListAnnouncedUnlinksRequest>{54},
+    CodeOf<ListBlobRangesRequest>{55},
+    CodeOf<ListPendingUnlinksRequest>{56},
     CodeOf<StartTrackerRequest>{150},
     CodeOf<PollTrackerRequest>{151},
     CodeOf<SetLeaseDeadlineRequest>{152},

@@ -13,7 +13,7 @@ from datetime import UTC, datetime
 import pytest
 
 from frames import find_damaged_frames, publish_frames
-from known_issues import check_promise, expect_failure
+from known_issues import check_promise
 from local_cluster import MENDFS_BINARY, get_error_code, run_command, wait_until
 from operator_support import (end_any_wait_for_server, get_status, recover_from, run_in_background,
                               run_on_cluster, wait_for_states)
@@ -556,16 +556,17 @@ def test_zeroed_block_of_checkpointed_data_beside_a_dead_disk_gives_an_error(sta
 
 
 @pytest.mark.unrecoverable
-@expect_failure("the store erases the whole blob")
 def test_zeroed_block_beside_a_dead_disk_spares_the_neighboring_writes(start_cluster):
     cluster = start_cluster(mount_count=1)
     content, _ = zero_checkpointed_data_beside_a_dead_disk(cluster, 4096)
-    with (cluster.mounts[0] / "shot/file").open("rb", buffering=0) as file:
+    path = cluster.mounts[0] / "shot/file"
+    with path.open("rb", buffering=0) as file:
         assert get_error_code(lambda: os.pread(file.fileno(), 4096, 24 << 10)) == errno.EIO
         for offset in (0, 32 << 10):
-            check_promise(get_error_code(lambda: os.pread(file.fileno(), 16 << 10, offset)) != errno.EIO,
-                          f"the intact write at {offset} is lost")
             assert os.pread(file.fileno(), 16 << 10, offset) == content[offset:offset + (16 << 10)]
+    result = run_on_cluster(cluster, "fsck", check=False)
+    assert [line for line in result.stdout.splitlines() if line.endswith("are lost")] == [
+        f'"/shot/file" (inode {path.stat().st_ino}): bytes 16384 to 32767 are lost']
 
 
 def test_log_sector_that_stays_unreadable_beside_a_dead_disk(start_cluster):

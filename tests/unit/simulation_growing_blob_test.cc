@@ -195,6 +195,48 @@ TEST_P(GrowingBlobRuleTest, ConditionalWriteFailsIfAnAppendHasChangedItsRange) {
   RunScenario(scenario());
 }
 
+// The parameter is the disabled rule, and the time for which the stores can join the fragments.
+class DamagedBlobTest : public GrowingBlobTest,
+                        public testing::WithParamInterface<std::tuple<std::optional<SafetyRule>, Duration>> {
+ protected:
+  // Zeroes more than the parity restores.
+  void DamageChunk(size_t server_index, size_t chunk_index) {
+    const std::string pattern = content_.substr(chunk_index * kBlobChunkBytes, kBlobChunkBytes);
+    for (auto& [number, segment] : GetServer(server_index).disk.GetImage().segments) {
+      if (const size_t offset = segment.bytes.find(pattern); offset != std::string::npos)
+        segment.bytes.replace(offset + 4096, 4096, 4096, '\0');
+    }
+  }
+};
+
+TEST_P(DamagedBlobTest, HealJoinsTheIntactChunksOfTwoReplicas) {
+  hooks_.rule = std::get<0>(GetParam());
+  const auto scenario = [&]() -> Task<> {
+    co_await AppendPieces(8, {}, kBlobChunkBytes);
+    co_await Sleep(std::get<1>(GetParam()));
+    for (const size_t chunk_index : {0, 3, 6}) DamageChunk(0, chunk_index);
+    for (const size_t chunk_index : {1, 4, 7}) DamageChunk(1, chunk_index);
+    GetServer(2).Crash(CrashType::kProcess);
+    GetServer(2).disk.Wipe();
+    GetServer(2).Start();
+    co_await Sleep(5min);
+    EXPECT_EQ((co_await FetchStatus(2)).blob_bytes == content_.size(), !hooks_.rule);
+    if (hooks_.rule) co_return;
+    EXPECT_GT(hooks_.branch_counts["store leaves a gap in a blob"], 0);
+    for (const size_t index : {0, 1}) {
+      GetServer(index).Crash(CrashType::kPowerLoss);
+      GetServer(index).Start();
+    }
+    co_await ExpectBlobCount(1);
+  };
+  RunScenario(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(Rules, DamagedBlobTest,
+                         testing::Combine(testing::Values(std::nullopt, SafetyRule::kDamageSparesIntactChunks,
+                                                          SafetyRule::kHealJoinsPartialBlobs),
+                                          testing::Values(1s, 1min)));
+
 INSTANTIATE_TEST_SUITE_P(RuleDisabled, GrowingBlobRuleTest, testing::Bool());
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include "client/operations.h"
 #include "client/transaction/displaced_file.h"
 #include "unit/disabled_rule.h"
-#include "unit/known_issues.h"
 #include "unit/simulation_fixture.h"
 
 namespace mendfs::simulation_replaced_file_test {
@@ -247,6 +246,47 @@ class RemoteReplacedFileTest : public testing::Test, public ReplacedFileRun {
     }
   }
 
+  // Only servers 3 and 4 get the announcement. Afterwards only servers 3 and 5 run.
+  Task<> DestroyAnnouncement() {
+    co_await PrepareNames();
+    cluster_.fabric.Block(publisher_.host, GetServer(5).host);
+    EXPECT_TRUE(co_await RenameOverFile());
+    EXPECT_EQ(hooks_.branch_counts["rename relies on an announced unlink"], 1);
+    publisher_.Restart(CrashType::kPowerLoss);
+    for (const size_t index : kNameServers) GetServer(index).Crash(CrashType::kProcess);
+    // The shutdown moves the row from the log to the index.
+    SimulatedServer& server = GetServer(3);
+    co_await server.ShutDown();
+    server.Start();
+    co_await Sleep(5s);
+    for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
+    SimulatedDisk::Image& image = server.disk.GetImage();
+    const std::string prefix = static_cast<char>(Table::kMetadata) + std::string("unlink/");
+    const std::string index_key = image.index->lower_bound(prefix)->first;
+    EXPECT_THAT(index_key, testing::StartsWith(prefix));
+    image.index_damage.push_back({index_key, index_key, /*is_unreadable=*/true});
+    server.Start();
+    co_await Sleep(1min);
+    EXPECT_EQ(hooks_.branch_counts["index salvaged"], 1);
+  }
+
+  // The rename's client pauses for a lease, in which a replica could lose the row and read the receipts.
+  Task<bool> ReliesOnAnnouncementAfterLateCommit() {
+    co_await PrepareNames();
+    Session& session = publisher_.GetSession();
+    const Key commit_key = MakeEntryKey(kRootId, destination_.name);
+    Receipt receipt{
+        .id = session.proposer.MakeOperationId(),
+        .displaced_link = (co_await session.reader.Read(commit_key)).value()->value.GetEntry().link};
+    DisplacedFile file(session);
+    file.AnnounceUnlink(commit_key, receipt.id, receipt.displaced_link.value());
+    co_await Sleep(session.cluster.timing.lease_duration);
+    EXPECT_TRUE(co_await RenameOverFile());
+    hooks_.branch_counts.clear();
+    EXPECT_TRUE(co_await file.ExposeUnlink(commit_key, receipt));
+    co_return hooks_.branch_counts.contains("rename relies on an announced unlink");
+  }
+
   void IsolateFromFileServers(const SimulatedHost& host) {
     for (const size_t index : kFileServers) cluster_.fabric.Block(host, GetServer(index).host);
   }
@@ -311,35 +351,48 @@ TEST_F(RemoteReplacedFileTest, LostDisksRestoreTheLinkCountIfTheAnnouncementIsNo
   RunWhenHealed(scenario());
 }
 
-// Only servers 3 and 4 have the announcement.
-TEST_F(RemoteReplacedFileTest, KnownIssueLinkCountSurvivesTheSalvageOfItsAnnouncement) {
+TEST_F(RemoteReplacedFileTest, LinkCountSurvivesTheSalvageOfItsAnnouncement) {
   const auto scenario = [&]() -> Task<> {
-    co_await PrepareNames();
-    cluster_.fabric.Block(publisher_.host, GetServer(5).host);
-    EXPECT_TRUE(co_await RenameOverFile());
-    EXPECT_EQ(hooks_.branch_counts["rename relies on an announced unlink"], 1);
-    publisher_.Restart(CrashType::kPowerLoss);
-    for (const size_t index : kNameServers) GetServer(index).Crash(CrashType::kProcess);
-    // The shutdown moves the row from the log to the index.
-    SimulatedServer& server = GetServer(3);
-    co_await server.ShutDown();
-    server.Start();
-    co_await Sleep(5s);
-    for (const size_t index : {3, 4}) GetServer(index).Crash(CrashType::kProcess);
-    SimulatedDisk::Image& image = server.disk.GetImage();
-    const std::string prefix = static_cast<char>(Table::kMetadata) + std::string("unlink/");
-    const std::string index_key = image.index->lower_bound(prefix)->first;
-    EXPECT_THAT(index_key, testing::StartsWith(prefix));
-    image.index_damage.push_back({index_key, index_key, /*is_unreadable=*/true});
-    server.Start();
-    co_await Sleep(1min);
-    EXPECT_EQ(hooks_.branch_counts["index salvaged"], 1);
-    const Result<Attributes> attributes = co_await GetAttributes(observer_, file_id_);
-    ExpectBrokenPromise(!attributes || attributes->link_count == 0, "the link count from before the rename");
+    co_await DestroyAnnouncement();
+    EXPECT_TRUE(HasErrorCode(co_await GetAttributes(observer_, file_id_), EROFS));
     for (const size_t index : {0, 1, 2, 4}) GetServer(index).Start();
     co_await Sleep(1min);
     EXPECT_TRUE(HasErrorCode(co_await GetAttributes(observer_, file_id_), ESTALE));
   };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, SalvagedReplicaDerivesItsAnnouncementWithoutTheOtherHolder) {
+  const auto scenario = [&]() -> Task<> {
+    co_await DestroyAnnouncement();
+    GetServer(3).Crash(CrashType::kProcess);
+    for (const size_t index : {0, 1, 3}) GetServer(index).Start();
+    co_await Sleep(2500ms);
+    EXPECT_EQ(co_await GetLinkCount(), 0);
+    EXPECT_GT(hooks_.branch_counts["reader follows an announced unlink"], 0);
+    for (const size_t index : {2, 4}) GetServer(index).Start();
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, SalvageRestoresTheLinkCountIfTheAnnouncementIsNotDerived) {
+  hooks_.rule = SafetyRule::kLostAnnouncementsAreRestored;
+  const auto scenario = [&]() -> Task<> {
+    co_await DestroyAnnouncement();
+    EXPECT_EQ(co_await GetLinkCount(), 1);
+    for (const size_t index : {0, 1, 2, 4}) GetServer(index).Start();
+  };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, LateCommitDoesNotRelyOnItsAnnouncement) {
+  const auto scenario = [&]() -> Task<> { EXPECT_FALSE(co_await ReliesOnAnnouncementAfterLateCommit()); };
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RemoteReplacedFileTest, DetectsALateCommitThatReliesOnItsAnnouncement) {
+  hooks_.rule = SafetyRule::kAnnouncementCoversOneLease;
+  const auto scenario = [&]() -> Task<> { EXPECT_TRUE(co_await ReliesOnAnnouncementAfterLateCommit()); };
   RunWhenHealed(scenario());
 }
 

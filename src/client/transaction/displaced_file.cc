@@ -43,9 +43,8 @@ void DisplacedFile::AnnounceUnlink(const Key& commit_key, OperationId commit_id,
 
 // All three replicas are asked, because the faster two usually answer before the commit has ended.
 Task<> DisplacedFile::SendAnnouncement(AnnounceUnlinkRequest request) {
-  // A replica that loses its copy takes that of a peer, at the earliest one lease after its restart.
-  const TimePoint deadline =
-      session_.scheduler.GetTime() + SubtractLeaseMargin(session_.cluster.timing.lease_duration);
+  // A replica that loses its copy takes that of a peer, or reads the receipts, one lease after its restart.
+  deadline_ = session_.scheduler.GetTime() + SubtractLeaseMargin(session_.cluster.timing.lease_duration);
   ReplicaSet& set = session_.cluster.GetSetOfKey(request.unlink.inode_key);
   Call call(set, std::move(request));
   const auto has_quorum = [&](bool reply) {
@@ -53,7 +52,7 @@ Task<> DisplacedFile::SendAnnouncement(AnnounceUnlinkRequest request) {
   };
   co_await call.Gather({.initial_count = kReplicaCount},
                        [&] { return has_quorum(true) || has_quorum(false); });
-  is_announced_ = has_quorum(true) && session_.scheduler.GetTime() < deadline;
+  is_announced_ = has_quorum(true) && session_.scheduler.GetTime() < deadline_;
   announcement_finished_.NotifyAll();
 }
 
@@ -66,7 +65,9 @@ Task<Result<>> DisplacedFile::ExposeUnlink(const Key& commit_key, Receipt& recei
                                          session_.cluster.timing.vote_hedge_delay);
   }
   announcements_.CancelAll();
-  if (is_announced_ && link.file_id == file_id_ && link.id == link_id_) {
+  const bool is_timely =
+      session_.scheduler.GetTime() < deadline_ || !IsEnabled(SafetyRule::kAnnouncementCoversOneLease);
+  if (is_announced_ && is_timely && link.file_id == file_id_ && link.id == link_id_) {
     CountBranch("rename relies on an announced unlink");
     co_return {};
   }

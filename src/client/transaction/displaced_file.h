@@ -25,6 +25,7 @@ class DisplacedFile {
   FileId file_id_ = 0;
   OperationId link_id_;
   bool is_announced_ = false;
+  TimePoint deadline_;  // A later commit must not rely on the announcement.
   Signal announcement_finished_;
   TaskScope announcements_;
 };

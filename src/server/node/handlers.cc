@@ -2,6 +2,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "cluster/layout.h"
+#include "server/heal/maintenance/lost_announcements.h"
 #include "server/heal/membership/range_export.h"
 #include "server/heal/records/record_transfer.h"
 #include "server/heal/records/undecided_keys.h"
@@ -386,6 +387,16 @@ Task<Outcome<ProposeMembershipReply>> Server::Handle(const Caller& /*caller*/,
   const ProposeMembershipReply reply = replica_.identity.VoteOnMembership(request);
   co_await replica_.WaitUntilDurable();
   co_return reply;
+}
+
+Task<Outcome<ListBlobRangesRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                           const ListBlobRangesRequest& request) {
+  co_return co_await ListStoredRanges(replica_.store, request);
+}
+
+Task<Outcome<PendingUnlinks>> Server::Handle(const Caller& /*caller*/,
+                                             const ListPendingUnlinksRequest& request) {
+  co_return co_await ListPendingUnlinks(replica_, request);
 }
 
 Task<Outcome<ListBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,

@@ -30,6 +30,11 @@ std::vector<RowKey> ListLostBlobRows(std::string_view blob_key) {
   return rows;
 }
 
+// Such a blob can hold many writes, and damage to one must not destroy the others.
+bool IsGrowableBlob(std::string_view blob_key) {
+  return GetBlobId(blob_key).IsGrowable() && IsEnabled(SafetyRule::kDamageSparesIntactChunks);
+}
+
 struct Interruption {
   Error error;
   bool is_store_failure = false;
@@ -96,7 +101,7 @@ class StoreService {
   Task<Result<ReplicaMetadata>> Open() {
     const StoreCallbacks callbacks{
         [this](std::string_view blob_key, uint32_t size) { HandleLostBlob(blob_key, size); },
-        [this](const Error& error) { Interrupt(error, true); }, ListLostBlobRows};
+        [this](const Error& error) { Interrupt(error, true); }, ListLostBlobRows, IsGrowableBlob};
     CO_ASSIGN_OR_RETURN(store_, co_await OpenStore(scheduler_, disk_, options_.store, callbacks));
     CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
                         LoadMetadata(*store_, options_.cluster_map, options_.server_index, network_.program));

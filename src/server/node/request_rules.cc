@@ -169,6 +169,10 @@ bool HasValidFields(const ImportSlotStateRequest& request) {
          std::ranges::all_of(request.announced_unlinks, is_valid_unlink);
 }
 
+bool HasValidFields(const ListBlobRangesRequest& request) {
+  return GetKind(request.key) == KeyKind::kInode && request.blob_ids.size() <= kMaxBatchCount;
+}
+
 bool HasValidFields(const ListBlobWindowRequest& request) {
   return request.first_blob_key.empty() || IsValidBlobKey(request.first_blob_key);
 }
@@ -188,15 +192,16 @@ bool NeedsAdminKey(const Request& request) {
   if (const auto* accept = std::get_if<AcceptRequest>(&request)) return IsReservedRegister(accept->key);
   if (const auto* read = std::get_if<ReadRequest>(&request))
     return read->ballot && IsReservedRegister(read->key);
-  return IsAnyOf<
-      ScanLostRangeRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
-      SkipPeerRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,
-      ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest, SurveyClientsRequest,
-      PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest,
-      ClaimMemberRequest, HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
-      ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest, ListOlderProgramsRequest,
-      StoreFeatureLevelsRequest, GetPublicationAgeRequest, ListAnnouncedUnlinksRequest, StartTrackerRequest,
-      PollTrackerRequest, SetLeaseDeadlineRequest, ListClosedSlotsRequest, ImportSlotStateRequest>(request);
+  return IsAnyOf<ScanLostRangeRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
+                 SkipPeerRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest,
+                 FetchRequest, ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest,
+                 ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest,
+                 FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest,
+                 HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
+                 ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest, ListOlderProgramsRequest,
+                 StoreFeatureLevelsRequest, GetPublicationAgeRequest, ListAnnouncedUnlinksRequest,
+                 ListBlobRangesRequest, ListPendingUnlinksRequest, StartTrackerRequest, PollTrackerRequest,
+                 SetLeaseDeadlineRequest, ListClosedSlotsRequest, ImportSlotStateRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {

@@ -18,13 +18,15 @@ template <typename RequestType, typename... Types>
 inline constexpr bool kIsAnyOf = (std::is_same_v<RequestType, Types> || ...);
 
 template <typename RequestType>
-inline constexpr bool kNeedsVotingReplica = !kIsAnyOf<
-    RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest, OfferBlobsRequest,
-    ReleaseLeasesRequest, ReleasePageLeaseRequest, UnlockRequest, RenewLockRequest, ReachabilityReport,
-    SurveyClientsRequest, CancelRequest, AnnounceChannelRequest, GetSlotMapRequest, MergeSlotMapRequest,
-    ListBlobWindowRequest, ReadBlobWindowRequest, ScanLostRangeRequest, ListOlderProgramsRequest,
-    ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest, SkipPeerRequest, ListClientsRequest,
-    FetchOpenFilesRequest, ListAnnouncedUnlinksRequest, GetHostTrafficRequest, DescribeHostsRequest>;
+inline constexpr bool kNeedsVotingReplica =
+    !kIsAnyOf<RequestType, StatusRequest, ProbeDiskRequest, HelloRequest, MergeMembershipRequest,
+              OfferBlobsRequest, ReleaseLeasesRequest, ReleasePageLeaseRequest, UnlockRequest,
+              RenewLockRequest, ReachabilityReport, SurveyClientsRequest, CancelRequest,
+              AnnounceChannelRequest, GetSlotMapRequest, MergeSlotMapRequest, ListBlobWindowRequest,
+              ReadBlobWindowRequest, ScanLostRangeRequest, ListOlderProgramsRequest, ListUndecidedKeysRequest,
+              ReadVersionsRequest, PrepareRewriteRequest, SkipPeerRequest, ListClientsRequest,
+              FetchOpenFilesRequest, ListAnnouncedUnlinksRequest, ListPendingUnlinksRequest,
+              GetHostTrafficRequest, DescribeHostsRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>

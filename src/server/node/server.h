@@ -100,6 +100,9 @@ class Server {
   Task<Outcome<CatchUpReply>> Handle(const Caller& caller, const CatchUpRequest& request);
   Task<Outcome<FetchBlobsRequest::Reply>> Handle(const Caller& caller, const FetchBlobsRequest& request);
   Task<Outcome<FetchRequest::Reply>> Handle(const Caller& caller, const FetchRequest& request);
+  Task<Outcome<ListBlobRangesRequest::Reply>> Handle(const Caller& caller,
+                                                     const ListBlobRangesRequest& request);
+  Task<Outcome<PendingUnlinks>> Handle(const Caller& caller, const ListPendingUnlinksRequest& request);
   Task<Outcome<ListBlobsRequest::Reply>> Handle(const Caller& caller, const ListBlobsRequest& request);
   Task<Outcome<BlobWindowListing>> Handle(const Caller& caller, const ListBlobWindowRequest& request);
   Task<Outcome<ReadBlobWindowRequest::Reply>> Handle(const Caller& caller,

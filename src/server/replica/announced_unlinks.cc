@@ -1,6 +1,7 @@
 #include "server/replica/announced_unlinks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/key_order.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMaxAnnouncementCount = 16384;
 // In Table::kMetadata.
 constexpr std::string_view kUnlinkRowPrefix = "unlink/";
+// Counts those rows. Unlike them, it survives any salvage of the index.
+constexpr size_t kUnlinkRowCounter = 31;
 
 std::string MakeUnlinkRowKey(const AnnouncedUnlink& unlink) {
   return std::string(kUnlinkRowPrefix) + unlink.inode_key + Encode(unlink.link_id) + unlink.commit_key;
@@ -35,6 +38,12 @@ Task<> AnnouncedUnlinks::Load() {
   }
 }
 
+bool AnnouncedUnlinks::HasLostRows() const {
+  return std::cmp_greater(store_.GetCounter(kUnlinkRowCounter), items_.size());
+}
+
+void AnnouncedUnlinks::MarkComplete() { store_.SetCounter(kUnlinkRowCounter, items_.size()); }
+
 bool AnnouncedUnlinks::CanAdd(const AnnouncedUnlink& unlink) const {
   return items_.size() < kMaxAnnouncementCount && store_.GetLogSpace() == LogSpace::kAmple &&
          (ListCommitKeys(unlink.inode_key).empty() || items_.contains(MakeUnlinkRowKey(unlink)));
@@ -46,6 +55,7 @@ void AnnouncedUnlinks::Add(const AnnouncedUnlink& unlink) {
   item.unlink.commit_clock = std::max(item.unlink.commit_clock, unlink.commit_clock);
   item.time = scheduler_.GetTime();
   store_.InsertOrReplace(Table::kMetadata, row_key, Encode(item.unlink), !is_new);
+  if (is_new) store_.AddToCounter(kUnlinkRowCounter, 1);
 }
 
 std::vector<Key> AnnouncedUnlinks::ListCommitKeys(const Key& inode_key) const {
@@ -71,6 +81,7 @@ void AnnouncedUnlinks::Erase(const AnnouncedUnlink& unlink) {
       store_.GetLogSpace() == LogSpace::kExhausted)
     return;
   store_.Erase(Table::kMetadata, position->first);
+  store_.AddToCounter(kUnlinkRowCounter, -1);
   items_.erase(position);
 }
 

@@ -26,6 +26,9 @@ class AnnouncedUnlinks {
 
   // Must finish before any other call.
   Task<> Load();
+  // A salvage of the index has dropped rows. This holds, also across restarts, until MarkComplete.
+  bool HasLostRows() const;
+  void MarkComplete();
   // False if the inode has an announcement of another link or name, or if the table or the log is full.
   bool CanAdd(const AnnouncedUnlink& unlink) const;
   void Add(const AnnouncedUnlink& unlink);

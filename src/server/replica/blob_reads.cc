@@ -46,4 +46,17 @@ Task<ReadBlobsRequest::Reply> ReadStoredBlobs(Store& store, const ReadBlobsReque
   co_return reply;
 }
 
+Task<std::vector<BlobRange>> ListStoredRanges(Store& store, const ListBlobRangesRequest& request) {
+  std::vector<BlobRange> ranges;
+  for (const BlobId& id : request.blob_ids) {
+    const std::string blob_key = MakeBlobKey(request.key, id);
+    const RowPins pins = co_await store.PinRows(Table::kBlobs, {blob_key});
+    for (const BlobInterval& stored : store.ListBlobRanges(blob_key)) {
+      if (stored.begin < id.size)
+        ranges.push_back({id, stored.begin, std::min(stored.end, id.size) - stored.begin});
+    }
+  }
+  co_return ranges;
+}
+
 }  // namespace mendfs

@@ -17,4 +17,6 @@ Task<std::optional<BlobBytes>> ReadBlobRange(Store& store, const Key& key, const
 // Also serves the clients of a server that does not vote. Stored bytes never change, so they are current.
 Task<ReadBlobsRequest::Reply> ReadStoredBlobs(Store& store, const ReadBlobsRequest& request);
 
+Task<std::vector<BlobRange>> ListStoredRanges(Store& store, const ListBlobRangesRequest& request);
+
 }  // namespace mendfs

@@ -27,6 +27,7 @@ struct Replica {
   LeaseDeadlines lease_deadlines{scheduler};
   RecordTable records{scheduler, store, identity, timing, gates, trackers};
   AnnouncedUnlinks announced_unlinks{scheduler, store};
+  bool has_verified_records = false;  // It votes, or only awaits other servers.
   SetSpace space{store};
   ReplicaCounters counters;
   Clock min_ballot_clock = 0;  // See ListUndecidedKeysRequest::fence_clock.

@@ -15,6 +15,15 @@ std::string_view BlobLayout::GetRow() const {
   return {reinterpret_cast<const char*>(locations_.data()), locations_.size() * sizeof(FragmentLocation)};
 }
 
+uint32_t BlobLayout::GetPrefixSize() const {
+  uint32_t size = 0;
+  for (const FragmentLocation& location : locations_) {
+    if (location.segment == kGapSegment) break;
+    size += location.size;
+  }
+  return size;
+}
+
 absl::InlinedVector<Fragment, 1> BlobLayout::ListFragments(uint64_t begin, uint64_t end) const {
   absl::InlinedVector<Fragment, 1> fragments;
   uint32_t offset = 0;
@@ -36,10 +45,14 @@ bool BlobLayout::UsesSegment(SegmentNumber number) const {
 
 BlobLayout BlobLayout::ReplaceFragments(const Fragment& fragment) const {
   BlobLayout layout;
-  for (const Fragment& earlier : ListFragments(0, fragment.blob_offset)) layout.AddLocation(earlier.location);
+  for (Fragment earlier : ListFragments(0, fragment.blob_offset)) {
+    earlier.location.size = std::min(earlier.GetBlobEnd(), fragment.blob_offset) - earlier.blob_offset;
+    layout.AddLocation(earlier.location);
+  }
   layout.AddLocation(fragment.location);
-  for (const Fragment& later : ListFragments(fragment.GetBlobEnd())) {
-    if (later.blob_offset >= fragment.GetBlobEnd()) layout.AddLocation(later.location);
+  for (Fragment later : ListFragments(fragment.GetBlobEnd())) {
+    later.location.size = later.GetBlobEnd() - std::max(later.blob_offset, fragment.GetBlobEnd());
+    layout.AddLocation(later.location);
   }
   return layout;
 }

@@ -21,6 +21,9 @@ inline uint64_t GetStoredSize(uint64_t blob_offset, uint64_t size) {
   return size + BlobBytes::CountChunks(blob_offset, size) * sizeof(uint64_t);
 }
 
+// The segment of a gap: a range of a blob that the store lacks, although it may have later bytes.
+inline constexpr SegmentNumber kGapSegment = UINT64_MAX;
+
 struct FragmentLocation {
   SegmentNumber segment = 0;
   uint32_t offset = 0;
@@ -34,7 +37,10 @@ struct Fragment {
   uint32_t blob_offset = 0;
   uint32_t unused = 0;
 
+  static Fragment MakeGap(uint32_t begin, uint32_t end) { return {{kGapSegment, 0, end - begin}, begin}; }
+
   bool operator==(const Fragment&) const = default;
+  bool IsGap() const { return location.segment == kGapSegment; }
   uint32_t GetBlobEnd() const { return blob_offset + location.size; }
   uint64_t GetStoredSize() const { return mendfs::GetStoredSize(blob_offset, location.size); }
   // The offset in the segment that follows the fragment.
@@ -55,15 +61,18 @@ class BlobLayout {
   explicit BlobLayout(std::string_view row);
 
   std::string_view GetRow() const;
-  uint32_t GetSize() const { return size_; }
+  uint32_t GetSize() const { return size_; }  // With the gaps.
+  // The offset of the first gap, or the size.
+  uint32_t GetPrefixSize() const;
+  bool HasGap() const { return UsesSegment(kGapSegment); }
   size_t GetFragmentCount() const { return locations_.size(); }
-  // Returns the fragments that overlap [begin, end) of the blob.
+  // Returns the fragments and gaps that overlap [begin, end) of the blob.
   absl::InlinedVector<Fragment, 1> ListFragments(uint64_t begin = 0, uint64_t end = UINT64_MAX) const;
   bool Contains(const Fragment& fragment) const;
   bool UsesSegment(SegmentNumber number) const;
   bool StartsWith(const BlobLayout& prefix) const { return GetRow().starts_with(prefix.GetRow()); }
-  // Returns this layout with `fragment` in the place of those that start within it.
-  // REQUIRES: it starts at a border of the fragments, and ends at one or beyond the last.
+  // Returns this layout with `fragment` instead of what it overlaps.
+  // REQUIRES: it starts at a border of the fragments or in a gap. It ends likewise, or beyond the last.
   BlobLayout ReplaceFragments(const Fragment& fragment) const;
 
  private:

@@ -33,12 +33,13 @@ Task<Result<BlobBytes>> BlobReader::ReadBlob(std::string key, uint32_t offset, u
     if (layout.GetSize() == 0) break;
     if (offset >= layout.GetSize() || length == 0) co_return BlobBytes();
     Parts parts = ListParts(layout, offset, length);
+    if (std::ranges::any_of(parts, &Fragment::IsGap, &Part::fragment)) break;
     if (std::ranges::any_of(parts, [](const Part& part) { return part.bytes->GetSize() == 0; }))
       co_await (parts.size() <= kMaxPartsPerJob ? ReadInOneJob(key, parts) : ReadInParallelJobs(key, parts));
     for (Part& part : parts) {
       if (!part.bytes && IsDamage(part.bytes.error())) {
         StoredFragment damaged{part.fragment, key};
-        part.bytes = co_await damage_handler_.RestoreFragmentOrEraseBlob(std::move(damaged));
+        part.bytes = co_await damage_handler_.RestoreOrDiscardFragment(std::move(damaged));
         if (part.bytes) part.bytes = part.bytes->Slice(part.offset, part.length);
         is_moved = HasErrorCode(part.bytes, EAGAIN);
         if (is_moved) break;

@@ -1,5 +1,6 @@
 // Decides about a fragment that a read, the scrub or the compactor has found damaged: it is restored from the
-// parity and written again, or else its blob is erased and reported as lost.
+// parity and written again, or else discarded and reported as lost. A divisible blob then gets gaps for the
+// damaged chunks, and any other is erased. See journal/gaps-in-blobs.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -15,12 +16,15 @@ class DamageHandler {
   DamageHandler(StoreCore& core, const SpaceMonitor& space) : core_(core), space_(space) {}
 
   // Returns the restored fragment, which stays damaged on a disk without free blocks. Fails with ENOENT if it
-  // has erased the blob, with EAGAIN if the fragment is not live any more, or with the error of the disk.
-  Task<Result<BlobBytes>> RestoreFragmentOrEraseBlob(StoredFragment fragment);
+  // has discarded the fragment, with EAGAIN if that is not live any more, with ENOSPC if its intact chunks do
+  // not fit, or with the error of the disk.
+  Task<Result<BlobBytes>> RestoreOrDiscardFragment(StoredFragment fragment);
   uint64_t GetDamagedBlobCount() const { return damaged_blob_count_; }
 
  private:
   Task<Result<BlobBytes>> RunRestoration(StoredFragment fragment);
+  Task<Result<std::vector<BlobBytes>>> ReadIntactRanges(StoredFragment fragment);
+  Task<Result<>> DiscardFragment(const StoredFragment& fragment);
 
   StoreCore& core_;
   const SpaceMonitor& space_;

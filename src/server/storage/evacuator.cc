@@ -165,7 +165,7 @@ uint64_t Evacuator::PlanMoves(const std::string& key, SegmentNumber number, std:
   uint64_t byte_count = 0;
   bool continues_move = false;
   for (const Fragment& fragment : layout.ListFragments()) {
-    const bool is_moved = moves_whole_blob || fragment.location.segment == number;
+    const bool is_moved = !fragment.IsGap() && (moves_whole_blob || fragment.location.segment == number);
     if (!std::exchange(continues_move, is_moved) && is_moved) moves.push_back({key});
     if (!is_moved) continue;
     moves.back().fragments.push_back(fragment);
@@ -234,7 +234,7 @@ Task<Result<>> Evacuator::WriteMoves(std::shared_ptr<SegmentReader> reader, std:
 }
 
 Task<Result<>> Evacuator::HandleDamage(StoredFragment fragment) {
-  const Result<BlobBytes> restored = co_await damage_handler_.RestoreFragmentOrEraseBlob(fragment);
+  const Result<BlobBytes> restored = co_await damage_handler_.RestoreOrDiscardFragment(fragment);
   if (!core_.FindBlob(fragment.key).Contains(fragment)) co_return {};
   co_return restored ? MakeError(ENOSPC) : tl::unexpected(restored.error());
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/storage/batch_parity.h"
+#include "server/storage/damage.h"
 
 namespace mendfs {
 namespace {
@@ -95,6 +96,31 @@ Result<BlobBytes> RestoreFragment(Volume& volume, const Superblock& superblock,
   if (HasErrorCode(bytes, EUCLEAN) && IsLogSegment(fragment.location.segment))
     bytes = RestoreFromBlockParity(volume, reader, superblock.store_id, fragment, copy);
   return bytes;
+}
+
+Result<std::vector<BlobBytes>> ReadIntactChunks(Volume& volume, const Superblock& superblock,
+                                                const StoredFragment& fragment) {
+  SegmentReader reader(volume, superblock, fragment.location.segment);
+  std::vector<BlobBytes> runs;
+  std::vector<BlobBytes> chunks;
+  const auto end_run = [&] {
+    if (!chunks.empty()) runs.push_back(BlobBytes::Join(std::exchange(chunks, {})));
+  };
+  for (StoredFragment chunk = fragment; chunk.blob_offset < fragment.GetBlobEnd();) {
+    chunk.location.size = std::min<uint32_t>(kBlobChunkBytes - chunk.blob_offset % kBlobChunkBytes,
+                                             fragment.GetBlobEnd() - chunk.blob_offset);
+    if (Result<BlobBytes> bytes = reader.ReadFragment(chunk)) {
+      chunks.push_back(std::move(*bytes));
+    } else if (IsDamage(bytes.error())) {
+      end_run();
+    } else {
+      return tl::unexpected(bytes.error());
+    }
+    chunk.location.offset = chunk.GetStoredEnd();
+    chunk.blob_offset = chunk.GetBlobEnd();
+  }
+  end_run();
+  return runs;
 }
 
 }  // namespace mendfs

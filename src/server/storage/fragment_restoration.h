@@ -11,4 +11,8 @@ namespace mendfs {
 Result<BlobBytes> RestoreFragment(Volume& volume, const Superblock& superblock,
                                   const StoredFragment& fragment);
 
+// Blocks. Returns each run of adjacent chunks of the fragment whose checksums are right.
+Result<std::vector<BlobBytes>> ReadIntactChunks(Volume& volume, const Superblock& superblock,
+                                                const StoredFragment& fragment);
+
 }  // namespace mendfs

@@ -97,6 +97,7 @@ class IndexCopier {
     ++row_counts_[table];
     if (table == kBlobTable) {
       for (const Fragment& fragment : BlobLayout(row.value).ListFragments()) {
+        if (fragment.IsGap()) continue;
         segments_.CountFragment(row.key, fragment, 1);
         ExtendSegment(fragment.location.segment, RoundUpToBlock(fragment.GetStoredEnd()));
         blob_bytes_ += fragment.location.size;

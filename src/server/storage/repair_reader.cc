@@ -142,7 +142,7 @@ Task<std::vector<std::optional<BlobBytes>>> RepairReader::ReadBlobs(std::vector<
   std::vector<size_t> fragment_counts(keys.size());
   for (size_t index = 0; index < keys.size(); ++index) {
     const auto needed = layouts[index].ListFragments(0, lengths[index]);
-    if (needed.empty() || needed.back().GetBlobEnd() > lengths[index]) continue;
+    if (needed.empty() || needed.back().GetBlobEnd() > lengths[index] || layouts[index].HasGap()) continue;
     fragment_counts[index] = needed.size();
     for (const Fragment& fragment : needed) fragments.push_back({fragment, keys[index]});
   }
@@ -172,7 +172,8 @@ Task<BlobWindow> RepairReader::ReadWindowAround(std::string key, uint32_t blob_o
   std::vector<std::string> keys{key};
   const RowPins pins = co_await store_.PinRows(Table::kBlobs, std::move(keys));
   const auto fragments = core_.FindBlob(key).ListFragments(blob_offset, uint64_t{blob_offset} + 1);
-  if (fragments.empty() || core_.log.FindUnwrittenFragment(fragments.front().location) != nullptr)
+  if (fragments.empty() || fragments.front().IsGap() ||
+      core_.log.FindUnwrittenFragment(fragments.front().location) != nullptr)
     co_return {};
   const FragmentLocation location = fragments.front().location;
   co_return co_await ReadWindow((location.segment << kOffsetBits) + location.offset, /*is_batch_start=*/false,

@@ -124,7 +124,7 @@ Task<> Scrubber::ScrubSegment(SegmentNumber number, uint64_t end) {
       co_return;
     }
     for (const StoredFragment& fragment : page->fragments)
-      std::ignore = co_await damage_handler_.RestoreFragmentOrEraseBlob(fragment);
+      std::ignore = co_await damage_handler_.RestoreOrDiscardFragment(fragment);
     co_await Pace(page->next_offset - offset);
     offset = page->next_offset;
   }

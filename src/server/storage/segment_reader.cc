@@ -63,7 +63,7 @@ Result<BlobBytes> ReadFragmentOnce(Volume& volume, const StoredFragment& fragmen
 void CollectFragments(const std::vector<LogRecord>& records, std::vector<StoredFragment>& fragments) {
   for (const LogRecord& record : records) {
     const std::optional<BlobChange> change = BlobChange::Parse(record);
-    if (change && change->fragment.location.size != 0)
+    if (change && change->fragment.location.size != 0 && !change->fragment.IsGap())
       fragments.push_back({change->fragment, std::string(record.key)});
   }
 }

@@ -16,6 +16,7 @@ namespace mendfs {
 namespace {
 
 bool CanAppend(const BlobLayout& layout, const BlobBytes& bytes) {
+  if (layout.HasGap()) return bytes.GetOffset() <= layout.GetPrefixSize();
   return bytes.GetEnd() <= layout.GetSize() ||
          (bytes.GetOffset() <= layout.GetSize() && layout.GetFragmentCount() < kMaxBlobFragmentCount);
 }
@@ -99,7 +100,10 @@ class LogStore final : public Store {
     MENDFS_CHECK(bytes.GetOffset() == 0);
     BlobLayout previous = core_.FindBlob(key);
     if (previous.GetSize() > bytes.GetSize()) {
-      if (IsEnabled(SafetyRule::kBlobsNeverShrink)) return;
+      if (IsEnabled(SafetyRule::kBlobsNeverShrink)) {
+        if (previous.HasGap()) FillBlob(key, bytes);
+        return;
+      }
       ChangeBlob(key, {.previous = std::exchange(previous, {})});
     }
     ChangeBlob(key, {core_.log.AppendFragment(key, std::move(bytes)), std::move(previous)});
@@ -113,13 +117,31 @@ class LogStore final : public Store {
       return;
     }
     BlobLayout previous = core_.FindBlob(key);
+    if (previous.HasGap()) {
+      FillBlob(key, bytes);
+      return;
+    }
     // After a failure, a present row may have read as absent.
     if (bytes.GetEnd() <= previous.GetSize() || core_.failure.HasFailed()) return;
     MENDFS_CHECK(CanAppend(previous, bytes));
     if (bytes.GetOffset() < previous.GetSize()) bytes = bytes.Slice(previous.GetSize(), UINT32_MAX);
     ChangeBlob(key, {core_.log.AppendFragment(key, std::move(bytes)), std::move(previous)});
   }
-  uint32_t GetBlobSize(std::string_view key) override { return core_.FindBlob(key).GetSize(); }
+  void FillBlob(std::string_view key, const BlobBytes& bytes) override {
+    core_.has_new_user_mutation = true;
+    core_.FillBlob(key, bytes);
+  }
+  uint32_t GetBlobSize(std::string_view key) override { return core_.FindBlob(key).GetPrefixSize(); }
+  std::vector<BlobInterval> ListBlobRanges(std::string_view key) override {
+    std::vector<BlobInterval> ranges;
+    for (const Fragment& fragment : core_.FindBlob(key).ListFragments()) {
+      if (fragment.IsGap()) continue;
+      if (ranges.empty() || ranges.back().end != fragment.blob_offset)
+        ranges.push_back({fragment.blob_offset});
+      ranges.back().end = fragment.GetBlobEnd();
+    }
+    return ranges;
+  }
   void EraseBlob(std::string_view key) override {
     BlobLayout previous = core_.FindBlob(key);
     if (previous.GetSize() != 0) ChangeBlob(key, {.previous = std::move(previous)});

@@ -76,6 +76,14 @@ struct KeyRange {
   bool Overlaps(const KeyRange& other) const { return Contains(other.begin) || other.Contains(begin); }
 };
 
+// The bytes [begin, end) of a blob.
+struct BlobInterval {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+
+  bool operator==(const BlobInterval&) const = default;
+};
+
 enum class SpaceLevel : uint8_t {
   kAvailable,
   kFull,       // New data must be refused. Names, unlinks and repairs use the reserve.
@@ -198,7 +206,7 @@ class Store {
   }
 
   // A key always names the same bytes, of which the store holds a prefix, and no write shortens that. This
-  // one does nothing if the stored prefix is longer, and otherwise writes it again. The log takes the
+  // one only fills gaps if the stored blob is longer, and otherwise writes it again. The log takes the
   // checksums as they are. REQUIRES: 1 byte to 1 MiB, from offset 0.
   virtual void PutBlob(std::string_view key, BlobBytes bytes) = 0;
   // For bytes that originate in this process.
@@ -210,13 +218,17 @@ class Store {
   // Extends the blob with those of `bytes` that it lacks. From offset 0 this is PutBlob.
   // REQUIRES: CanAppendBlob; they end within 1 MiB.
   virtual void AppendBlob(std::string_view key, BlobBytes bytes) = 0;
-  // Returns 0 if the blob is absent.
+  // Like AppendBlob for any range, so it can leave a gap. REQUIRES: they end within 1 MiB.
+  virtual void FillBlob(std::string_view key, const BlobBytes& bytes) = 0;
+  // Returns the stored ranges in ascending order. Only damage and FillBlob leave gaps.
+  virtual std::vector<BlobInterval> ListBlobRanges(std::string_view key) = 0;
+  // Of the stored prefix, which ends at the first gap. Returns 0 if the blob is absent.
   virtual uint32_t GetBlobSize(std::string_view key) = 0;
   bool HasBlob(std::string_view key) { return GetBlobSize(key) != 0; }
   // Does nothing if the blob is absent. The disk space returns in the background.
   virtual void EraseBlob(std::string_view key) = 0;
   // Returns verified bytes, fewer than `length` only at the end of the blob; an unsynced blob is readable.
-  // Fails with ENOENT if the blob is absent, or was damaged beyond its parity and has been erased.
+  // Fails with ENOENT if the blob is absent, or the range has a gap or damage beyond the parity.
   virtual Task<Result<BlobBytes>> ReadBlob(std::string key, uint32_t offset, uint32_t length) = 0;
   // Like ReadBlob from offset 0, in batches that never occupy the threads of foreground reads.
   virtual Task<std::vector<std::optional<BlobBytes>>> ReadBlobsForRepair(std::vector<std::string> keys,
@@ -262,13 +274,15 @@ class Store {
 };
 
 struct StoreCallbacks {
-  // A read or the scrub found the blob damaged. Called right after the erasure, in the same batch.
+  // A read or the scrub found the blob damaged. Called right after the discard, in the same batch.
   std::function<void(std::string_view key, uint32_t size)> handle_lost_blob;
   // Called once. EUCLEAN: metadata is corrupt. Any other code: an I/O error, after which the store may be
   // opened again. Must not destroy the store inline.
   std::function<void(const Error& error)> handle_failure;
   // Optional. Returns the rows that handle_lost_blob uses for the blob `key`.
   std::function<std::vector<RowKey>(std::string_view key)> list_lost_blob_rows;
+  // Optional. True if the blob `key` keeps its intact chunks beside damaged ones. Any other is erased whole.
+  std::function<bool(std::string_view key)> is_divisible_blob;
 };
 
 // Recovers the store on `disk`, or creates an empty one. Everything that it shows afterwards is durable.

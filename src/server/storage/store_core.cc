@@ -1,5 +1,7 @@
 #include "server/storage/store_core.h"
 
+#include <algorithm>
+
 namespace mendfs {
 namespace {
 
@@ -14,6 +16,7 @@ StoreCore::StoreCore(Scheduler& scheduler, Volume& volume, const StoreOptions& o
       options(options),
       handle_lost_blob(std::move(callbacks.handle_lost_blob)),
       list_lost_blob_rows(std::move(callbacks.list_lost_blob_rows)),
+      is_divisible_blob(std::move(callbacks.is_divisible_blob)),
       recovered(std::move(recovered_store)),
       failure(std::move(callbacks.handle_failure)),
       tables(scheduler, volume, index, failure, state, recovered.pinned_rows),
@@ -40,6 +43,19 @@ void StoreCore::ChangeBlob(std::string_view key, const BlobChange& change) {
   }
   absl::InlinedVector<char, 64> buffer;
   Mutate(MakeBlobRecord(key, change, buffer));
+}
+
+void StoreCore::FillBlob(std::string_view key, const BlobBytes& bytes) {
+  BlobLayout layout = FindBlob(key);
+  if (bytes.GetEnd() > layout.GetSize()) {
+    ChangeBlob(key, {Fragment::MakeGap(layout.GetSize(), bytes.GetEnd()), layout});
+    layout = FindBlob(key);
+  }
+  for (const Fragment& gap : layout.ListFragments(bytes.GetOffset(), bytes.GetEnd())) {
+    if (!gap.IsGap()) continue;
+    const uint32_t begin = std::max(gap.blob_offset, bytes.GetOffset());
+    ChangeBlob(key, {log.AppendFragment(key, bytes.Slice(begin, gap.GetBlobEnd() - begin)), FindBlob(key)});
+  }
 }
 
 bool StoreCore::IsQuiescent() {

@@ -25,6 +25,8 @@ struct StoreCore {
   BlobLayout FindBlob(std::string_view key);
   // REQUIRES: `change.previous` is the current layout.
   void ChangeBlob(std::string_view key, const BlobChange& change);
+  // Stores those of `bytes` that are in a gap of the blob or beyond its end. It may add a gap before them.
+  void FillBlob(std::string_view key, const BlobBytes& bytes);
 
   // True if the store's user has not mutated it for 2 s, so that its garbage has stopped growing. This
   // decides which work is worthwhile; `budget` decides how fast it runs.
@@ -35,6 +37,7 @@ struct StoreCore {
   const StoreOptions options;
   const std::function<void(std::string_view, uint32_t)> handle_lost_blob;
   const std::function<std::vector<RowKey>(std::string_view)> list_lost_blob_rows;
+  const std::function<bool(std::string_view)> is_divisible_blob;
   RecoveredStore recovered;
   const Superblock& superblock = recovered.superblock;
   Index& index = *recovered.index;

@@ -10,6 +10,7 @@ bool ApplyRowChange(StoreState& state, const LogRecord& record) {
 }
 
 void CountFragment(StoreState& state, std::string_view key, const Fragment& fragment, int64_t sign) {
+  if (fragment.IsGap()) return;
   state.totals.blob_bytes += sign * fragment.location.size;
   state.segments.CountFragment(key, fragment, sign);
 }

@@ -3,9 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+#include <iterator>
 #include <map>
 
 #include "client/data/pages.h"
+#include "rpc/call.h"
 #include "tools/admin/repair_keys.h"
 
 namespace mendfs {
@@ -23,6 +26,19 @@ std::string FormatEntryPath(Key key, const absl::flat_hash_map<FileId, Key>& dir
       return fmt::format("<directory {}>{}", directory_id, path);
     key = parent->second;
   }
+}
+
+// Sorted by offset. They can overlap.
+Task<std::vector<BlobRange>> ListRangesOfAllReplicas(Session& session, const Key& inode_key, BlobId blob_id) {
+  std::vector<BlobRange> ranges;
+  for (size_t index = 0; blob_id.IsGrowable() && index < kReplicaCount; ++index) {
+    ListBlobRangesRequest request{inode_key, {blob_id}};
+    if (const auto reply =
+            co_await CallReplica(session.cluster.GetSetOfKey(inode_key), index, std::move(request)))
+      std::ranges::copy(*reply, std::back_inserter(ranges));
+  }
+  std::ranges::sort(ranges, {}, &BlobRange::offset);
+  co_return ranges;
 }
 
 }  // namespace
@@ -46,9 +62,17 @@ Task<std::vector<ByteRange>> ListLostRanges(Session& session, const Key& inode_k
     const Result<Extents> extents = co_await LoadExtents(session, inode_key, map, map.GetPageRange(index));
     for (const Extent& extent : extents.value_or(Extents())) {
       if (!extent.blob) continue;
-      const uint32_t readable_bytes =
-          std::max(get_blob_size(*extent.blob), extent.blob_offset) - extent.blob_offset;
-      add_range({extent.range.begin + readable_bytes, extent.range.end});
+      const auto get_file_offset = [&](uint32_t blob_offset) {
+        return std::min(extent.range.begin + std::max(blob_offset, extent.blob_offset) - extent.blob_offset,
+                        extent.range.end);
+      };
+      uint64_t lost_begin = get_file_offset(get_blob_size(*extent.blob));
+      if (lost_begin == extent.range.end) continue;
+      for (const BlobRange& stored : co_await ListRangesOfAllReplicas(session, inode_key, *extent.blob)) {
+        add_range({lost_begin, get_file_offset(stored.offset)});
+        lost_begin = std::max(lost_begin, get_file_offset(stored.offset + stored.length));
+      }
+      add_range({lost_begin, extent.range.end});
     }
   }
   co_return ranges;

@@ -5,6 +5,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "register/blob_fetch.h"
+#include "rpc/call.h"
 #include "server/replica/blob_lists.h"
 
 namespace mendfs {
@@ -17,6 +18,13 @@ constexpr size_t kMaxRequestedCount = 8;
 uint32_t GetCopyOffset(Store& store, const BlobPrefix& prefix) {
   const uint32_t size = store.GetBlobSize(prefix.key);
   return size < prefix.size && store.CanAppendBlob(prefix.key, BlobBytes(0, size, {}, {})) ? size : 0;
+}
+
+bool HasBlobRange(Store& store, const Key& key, const BlobRange& range) {
+  return std::ranges::any_of(
+      store.ListBlobRanges(MakeBlobKey(key, range.blob)), [&](const BlobInterval& stored) {
+        return stored.begin <= range.offset && range.offset + range.length <= stored.end;
+      });
 }
 
 }  // namespace
@@ -67,14 +75,44 @@ Task<Result<>> BlobCopier::CopyMissingBlobs(const Key& key, Version referrer,
 Task<Result<>> BlobCopier::CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids,
                                             HealLock /*lock*/) {
   background_bytes_ += SumBlobBytes(blob_ids);
-  const bool has_lost_blob = HasErrorCode(co_await CopyRange(key, referrer, blob_ids), ENOENT);
+  const Result<> result = co_await CopyRange(key, referrer, blob_ids);
+  const bool has_lost_blob = HasErrorCode(result, ENOENT);
   if (has_lost_blob && blob_ids.size() > 1) {
     // One overwritten or lost blob must not hold back the others.
     for (const BlobId& id : blob_ids) std::ignore = co_await CopyRange(key, referrer, {&id, 1});
   }
+  if ((has_lost_blob || HasErrorCode(result, EAGAIN)) && IsEnabled(SafetyRule::kHealJoinsPartialBlobs))
+    co_await CopyAvailableRanges(key, referrer, blob_ids);
   background_bytes_ -= SumBlobBytes(blob_ids);
   copy_finished_.NotifyAll();
   co_return has_lost_blob ? MakeError(ENOENT) : Result<>();
+}
+
+Task<> BlobCopier::CopyAvailableRanges(const Key& key, Version referrer, std::vector<BlobId> blob_ids) {
+  Replica& replica = context_.replica;
+  ReplicaSet& peers = context_.GetPeers();
+  const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
+  for (const size_t peer_index : replica.identity.GetPeerIndexes()) {
+    std::erase_if(blob_ids, [&](const BlobId& id) {
+      return !id.IsGrowable() || replica.HasBlob(MakeBlobPrefix(key, id));
+    });
+    if (blob_ids.empty()) co_return;
+    if (!peers.GetChannel(peer_index).IsResponsive()) continue;
+    ListBlobRangesRequest request{key, blob_ids};
+    const Outcome<std::vector<BlobRange>> listed =
+        co_await CallReplica(peers, peer_index, std::move(request));
+    std::vector<BlobRange> ranges = listed.value_or(std::vector<BlobRange>());
+    std::erase_if(ranges, [&](const BlobRange& range) {
+      return std::ranges::count(blob_ids, range.blob) == 0 || HasBlobRange(replica.store, key, range);
+    });
+    if (ranges.empty()) continue;
+    const Result<std::vector<BlobBytes>> parts = co_await FetchBlobs(peers, key, ranges, options);
+    if (!parts || !replica.HasSpaceForCopies() || !AdmitBlobs(key, referrer)) continue;
+    CountBranch("heal copies the available ranges of a blob");
+    for (size_t index = 0; index < ranges.size(); ++index)
+      replica.store.FillBlob(MakeBlobKey(key, ranges[index].blob), (*parts)[index]);
+    co_await replica.WaitUntilDurable();
+  }
 }
 
 Task<> BlobCopier::RunWithPriority(Task<> copy) {

@@ -60,6 +60,8 @@ class BlobCopier {
   Task<Result<>> CopyInBackground(const Key& key, Version referrer, std::vector<BlobId> blob_ids,
                                   HealLock lock);
   Task<Result<>> CopyRange(const Key& key, Version referrer, std::span<const BlobId> blob_ids);
+  // Copies whatever parts of the growable blobs the peers have, for blobs that none of them has whole.
+  Task<> CopyAvailableRanges(const Key& key, Version referrer, std::vector<BlobId> blob_ids);
 
   HealContext& context_;
   absl::flat_hash_set<std::string> locked_blob_keys_;

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "rpc/call.h"
 #include "server/heal/blobs/omitted_blobs.h"
+#include "server/heal/maintenance/lost_announcements.h"
 #include "server/heal/maintenance/unlink_resolver.h"
 #include "server/heal/membership/handover.h"
 #include "server/heal/membership/range_copy.h"
@@ -121,6 +122,7 @@ Task<> AdmitReplica(HealContext& context, PeerMonitor& monitor, LogVerifier& ver
   if (!is_learner || IsEnabled(SafetyRule::kSuccessorWaitsForLeases))
     co_await context.scheduler.Sleep(replica.timing.lease_duration);
   co_await verifier.VerifyLog();
+  co_await RestoreLostAnnouncements(context);
   co_await monitor.WaitForPeers(replica.identity.IsSoleSurvivor() ? 0 : 1, [](const PeerHeader& header) {
     return header.state <= ReplicaState::kVoting;
   });
