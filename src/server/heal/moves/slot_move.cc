@@ -219,7 +219,7 @@ Task<Result<bool>> SlotMove::TrySeal() {
   ++context_.counters.aborted_seal_count;
   for (const Key& key : std::exchange(undecided_entries_, {})) {
     CountBranch("entry under a closed guard repaired before a move");
-    std::ignore = co_await context_.heal.GetOwnRegisters().Repair(key);
+    std::ignore = co_await context_.heal.GetSession().proposer.Repair(key);
   }
   co_await BackOff(fmt::format("seals are aborted: {}", result.error().message));
   co_return false;
