@@ -1,6 +1,7 @@
 #include "server/heal/moves/gate_changes.h"
 
 #include "base/test_hooks.h"
+#include "client/health/pending_repair.h"
 
 namespace mendfs {
 namespace {
@@ -42,11 +43,30 @@ bool HasState(const SlotGate& gate, GateState state, MoveId move_id) {
   return gate.state == state && gate.move_id == move_id;
 }
 
-// REQUIRES: `committed` is chosen at the own set.
-Task<Result<>> OpenDestination(MoveContext& context, Slot slot, SlotGate committed) {
+void MarkCancelled(SlotGate& gate) {
+  gate.state = GateState::kMoved;
+  gate.seal_id = 0;
+  gate.needs_release = true;
+}
+
+// Returns false if the destination has been recovered from a state that may lack imports, and will therefore
+// never open. REQUIRES: `committed` is chosen at the own set.
+Task<Result<bool>> OpenDestination(MoveContext& context, Slot slot, SlotGate committed) {
+  const ReplicaSet& destination = context.GetSet(committed.other_set_index);
   const auto open = [&](SlotGate& gate) {
-    if (!HasState(gate, GateState::kImporting, committed.move_id)) return false;
+    // A reply reveals the epoch of a recovery one round trip before its membership is known.
+    if (!gate.IsForeign() || gate.move_id > committed.move_id ||
+        destination.GetEpoch() > destination.GetMembership().epoch)
+      return false;
+    if (!HasState(gate, GateState::kImporting, committed.move_id) ||
+        AwaitsRepair(destination.GetMembership())) {
+      MarkCancelled(gate);
+      gate.move_id = committed.move_id + 1;
+      gate.other_set_index = static_cast<uint32_t>(context.GetOwnSetIndex());
+      return true;
+    }
     gate.state = GateState::kOwned;
+    gate.arrival_move_id = committed.move_id;
     gate.horizon = committed.horizon;
     gate.handover_clock = committed.handover_clock;
     gate.keeps_orphans = IsEnabled(SafetyRule::kOrphansHaveGracePeriod);
@@ -54,23 +74,25 @@ Task<Result<>> OpenDestination(MoveContext& context, Slot slot, SlotGate committ
   };
   CO_ASSIGN_OR_RETURN(const GateUpdate update,
                       co_await UpdateGate(context, committed.other_set_index, slot, open));
-  // Only the recovery of the destination from an older state gives such a gate. The source keeps its rows.
-  if (update.gate.move_id < committed.move_id || HasState(update.gate, GateState::kMoved, committed.move_id))
-    co_return MakeError(ESTALE, "set {} has lost the import of slot {}", committed.other_set_index, slot);
-  co_return {};
+  if (update.gate.IsForeign() && update.gate.move_id <= committed.move_id)
+    co_return MakeError(EAGAIN, "the members of set {} are changing", committed.other_set_index);
+  co_return update.gate.arrival_move_id >= committed.move_id;
 }
 
 // The destination comes first, so that a kMoved gate proves it open, and no redirect leads to a closed set.
 Task<Result<>> FinishCommit(MoveContext& context, Slot slot, SlotGate committed) {
-  CO_RETURN_IF_ERROR(co_await OpenDestination(context, slot, committed));
-  CountBranch("move: opened");
+  CO_ASSIGN_OR_RETURN(const bool is_open, co_await OpenDestination(context, slot, committed));
+  if (is_open) CountBranch("move: opened");
   CO_RETURN_IF_ERROR(co_await UpdateGate(context, context.GetOwnSetIndex(), slot, [&](SlotGate& gate) {
     if (!HasState(gate, GateState::kCommitted, committed.move_id)) return false;
-    gate.state = GateState::kMoved;
-    gate.needs_release = true;
+    gate.state = is_open ? GateState::kMoved : GateState::kOwned;
+    gate.needs_release = is_open;
+    if (!is_open) gate.arrival_move_id = ++gate.move_id;
     return true;
   }));
-  co_return {};
+  if (is_open) co_return {};
+  CountBranch("committed move undone after a recovery");
+  co_return MakeError(ESTALE, "set {} has lost the import of slot {}", committed.other_set_index, slot);
 }
 
 }  // namespace
@@ -174,8 +196,7 @@ Task<Result<>> CancelImport(MoveContext& context, MoveIdentity move) {
   };
   const auto cancel = [&](SlotGate& gate) {
     if (!HasState(gate, GateState::kImporting, move.move_id)) return false;
-    gate.state = GateState::kMoved;
-    gate.needs_release = true;
+    MarkCancelled(gate);
     return true;
   };
   if (!context.GetCluster().map.IsSetRemoved(move.source_index)) {
