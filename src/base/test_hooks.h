@@ -93,7 +93,6 @@ enum class SafetyRule : uint8_t {
   kUnlinksFollowSlot,               // A replaced file shows its old link count after a move.
   kShardChangesFollowSlot,          // A directory's times go back after a move.
   kRedirectKeepsAttempt,            // A change that the move has copied is applied again.
-  kOwnershipEndsWithMove,           // A ballot that the source has promised overwrites a value elsewhere.
   kReportFollowsSlot,               // The new set of a slot deletes an open file.
   kSlotReleaseNeedsBarriers,        // The source erases a slot of which the destination lacks a copy.
   kEpochFollowsSlot,     // A file whose creation has the source's epoch cannot be opened after the move.

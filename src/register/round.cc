@@ -64,7 +64,7 @@ Result<> Submission::MakeFailure(Error cause) const {
 
 bool ProposerKeyState::SelectSet(ReplicaSet& new_set) {
   if (std::exchange(set, &new_set) == &new_set) return false;
-  if (IsEnabled(SafetyRule::kOwnershipEndsWithMove)) ownership.reset();
+  ownership.reset();
   retained_lock.reset();
   return true;
 }

@@ -70,7 +70,7 @@ class SimulatedSpaceTest : public testing::Test, public DirectedRun {
   }
 
   Task<> ExpectFreeBytesAbove(uint64_t free_bytes) {
-    for (const auto& [address, status, server_index] : co_await GetServerStatuses(session_))
+    for (const auto& [address, status, server_index, set_state] : co_await GetServerStatuses(session_))
       EXPECT_GT(status ? status->free_bytes : 0, free_bytes) << address;
   }
 

@@ -102,7 +102,7 @@ Task<Result<RebalanceStatus>> FetchRebalanceStatus(Session& session) {
   // The replies may reveal a newer layout.
   do {
     status = co_await AskSetsForMoves(cluster);
-    co_await cluster.GetMapRefresher().WaitForFetch();
+    co_await cluster.GetMapRefresher().FetchNow();
   } while (status.layout_version != cluster.map.layout_version);
   if (std::ranges::none_of(status.sets, &std::optional<MoveStatus>::has_value, &SetProgress::moves)) {
     const Channel& channel = cluster.GetSet(status.sets.front().set_index).GetChannel(0);
