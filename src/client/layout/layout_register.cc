@@ -59,13 +59,19 @@ Task<Result<bool>> RefreshLayout(Session& session) {
   co_return MergeLayoutValue(session.cluster, snapshot->value);
 }
 
+Task<bool> MergeSlotMapOfSet(ReplicaSet& set) {
+  ClusterClient& cluster = set.GetCluster();
+  Call call(set, cluster.MakeSlotMapRequest());
+  const bool has_quorum = co_await call.GatherQuorum({.initial_count = kReplicaCount});
+  for (const std::optional<SlotMapReply>& reply : call.replies) {
+    if (reply) cluster.MergeSlotMapReply(*reply);
+  }
+  co_return has_quorum;
+}
+
 Task<> RefreshSlotMap(ClusterClient& cluster) {
   const auto ask_set = [&](size_t set_index) -> Task<> {
-    Call call(cluster.GetSet(set_index), cluster.MakeSlotMapRequest());
-    co_await call.GatherQuorum({.initial_count = kReplicaCount});
-    for (const std::optional<SlotMapReply>& reply : call.replies) {
-      if (reply) cluster.MergeSlotMapReply(*reply);
-    }
+    co_await MergeSlotMapOfSet(cluster.GetSet(set_index));
   };
   TaskGroup calls(cluster.scheduler);
   // The replies may add sets.

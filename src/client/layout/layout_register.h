@@ -11,7 +11,9 @@ namespace mendfs {
 // Merges the register into the session's cluster map. Returns whether that has changed.
 Task<Result<bool>> RefreshLayout(Session& session);
 
-// Merges the layouts and slot maps of all sets that answer, so each slot that is not moving has its owner.
+// Merges the layout and the slot map of the set. Returns false unless a quorum has answered.
+Task<bool> MergeSlotMapOfSet(ReplicaSet& set);
+// The same for all sets, so each slot that is not moving has its owner.
 Task<> RefreshSlotMap(ClusterClient& cluster);
 
 // Applies `change` by compare-and-swap, increments the version unless nothing has changed, and announces the

@@ -6,13 +6,16 @@
 
 #include "base/task_group.h"
 #include "client/health/pending_repair.h"
+#include "cluster/layout.h"
 #include "protocol/value_rules.h"
 #include "tools/admin/fsck_cursor.h"
 #include "tools/admin/fsck_findings.h"
+#include "tools/admin/fsck_gates.h"
 #include "tools/admin/fsck_lost_data.h"
 #include "tools/admin/fsck_namespace.h"
 #include "tools/admin/referenced_blobs.h"
 #include "tools/admin/server_statuses.h"
+#include "tools/admin/slot_coverage.h"
 
 namespace mendfs {
 namespace {
@@ -29,7 +32,7 @@ constexpr Duration kMaxAbsence = 30min;
 using SetContent = std::array<ReplicaContent, kReplicaCount>;
 
 bool AwaitsAnyRepair(ClusterClient& cluster) {
-  for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
+  for (const size_t index : cluster.map.ListRemainingSetIndexes()) {
     if (AwaitsRepair(cluster.GetSet(index).GetMembership())) return true;
   }
   return false;
@@ -45,50 +48,102 @@ class Pass {
         namespace_(suspects, AwaitsAnyRepair(session.cluster)) {}
 
   Task<Result<LinkBalance>> Run() {
-    TaskGroup sets(session_.scheduler);
-    for (size_t index = 0; index < session_.cluster.GetSetCount(); ++index) {
-      co_await sets.WaitUntilBelow(kMaxConcurrentSets);
-      sets.Spawn(ScanSet(index));
+    while (true) {
+      const std::vector<size_t> set_indexes = co_await coverage_.StartRound();
+      if (set_indexes.empty()) break;
+      // An open file may still be reported to the set that its slot has left.
+      if (coverage_.IsFirstRound() && session_.cluster.map.layout_version > 0)
+        CO_RETURN_IF_ERROR(co_await VisitSets(set_indexes, &Pass::CollectOpenFiles));
+      CO_RETURN_IF_ERROR(co_await VisitSets(set_indexes, &Pass::ScanSet));
     }
-    CO_RETURN_IF_ERROR(co_await sets.Join());
     namespace_.ReportProblems(findings_);
+    gates_.ReportProblems(findings_);
     co_return namespace_.TakeBalance();
   }
 
  private:
-  Task<Result<>> ScanSet(size_t set_index) {
+  using SetCursors = std::array<ReplicaCursor, kReplicaCount>;
+
+  Task<Result<>> VisitSets(std::span<const size_t> set_indexes, Task<Result<>> (Pass::*visit)(size_t)) {
+    TaskGroup sets(session_.scheduler);
+    for (const size_t index : set_indexes) {
+      co_await sets.WaitUntilBelow(kMaxConcurrentSets);
+      sets.Spawn((this->*visit)(index));
+    }
+    co_return co_await sets.Join();
+  }
+
+  SetCursors MakeCursors(size_t set_index) {
     ReplicaSet& set = session_.cluster.GetSet(set_index);
     // A server that voted at the start may reboot, or be replaced, during the hours of a scan.
     const auto make_cursor = [&](size_t index) {
-      const Result<ServerStatus>& status = reports_.members[set_index * kReplicaCount + index].status;
-      const bool was_voting = status && status->state == ReplicaState::kVoting;
+      const size_t member_index = set_index * kReplicaCount + index;
+      const bool was_voting = member_index < reports_.members.size() &&
+                              reports_.members[member_index].status &&
+                              reports_.members[member_index].status->state == ReplicaState::kVoting;
       return ReplicaCursor(set, index, was_voting ? kMaxAbsence : set.GetTiming().quorum_timeout);
     };
-    std::array cursors = {make_cursor(0), make_cursor(1), make_cursor(2)};
+    return {make_cursor(0), make_cursor(1), make_cursor(2)};
+  }
+
+  Task<Result<>> CollectOpenFiles(size_t set_index) {
+    SetCursors cursors = MakeCursors(set_index);
     for (ReplicaCursor& cursor : cursors)
       CO_RETURN_IF_ERROR(co_await cursor.CollectOpenFiles(open_file_ids_));
-    while (true) {
-      std::optional<Key> lowest_key;
-      for (ReplicaCursor& cursor : cursors) {
-        CO_ASSIGN_OR_RETURN(std::optional<Key> key, co_await cursor.PeekKey());
-        if (key && (!lowest_key || *key < *lowest_key)) lowest_key = std::move(key);
-      }
-      if (!lowest_key) co_return {};
+    co_return {};
+  }
+
+  static Task<Result<std::optional<Key>>> PeekLowestKey(SetCursors& cursors) {
+    std::optional<Key> lowest_key;
+    for (ReplicaCursor& cursor : cursors) {
+      CO_ASSIGN_OR_RETURN(std::optional<Key> key, co_await cursor.PeekKey());
+      if (key && (!lowest_key || *key < *lowest_key)) lowest_key = std::move(key);
+    }
+    co_return lowest_key;
+  }
+
+  Task<Result<>> ScanSet(size_t set_index) {
+    CO_RETURN_IF_ERROR(co_await CollectOpenFiles(set_index));
+    SetCursors cursors = MakeCursors(set_index);
+    size_t verified_page_count = 0;
+    for (std::optional<Key> begin = coverage_.Advance(set_index, Key()); begin;) {
+      for (ReplicaCursor& cursor : cursors) cursor.SkipTo(*begin);
+      CO_ASSIGN_OR_RETURN(const std::optional<Key> key, co_await PeekLowestKey(cursors));
       SetContent content;
+      size_t page_count = 0;
       for (size_t index = 0; index < kReplicaCount; ++index) {
-        CO_ASSIGN_OR_RETURN(content[index], co_await cursors[index].TakeContent(*lowest_key));
+        if (key) {
+          CO_ASSIGN_OR_RETURN(content[index], co_await cursors[index].TakeContent(*key));
+        }
+        page_count += cursors[index].GetPageCount();
       }
-      if (IsValidKey(*lowest_key) && &session_.cluster.GetSetOfKey(*lowest_key) != &set) {
-        ++findings_.report.misplaced_record_count;
-      } else {
-        co_await CheckKey(*lowest_key, set.GetMembership(), content);
-      }
+      if (std::exchange(verified_page_count, page_count) != page_count)
+        CO_RETURN_IF_ERROR(co_await coverage_.VerifyPage(set_index));
+      if (key) co_await VisitKey(set_index, *key, content);
+      begin = coverage_.Advance(set_index, key);
+    }
+    co_return {};
+  }
+
+  Task<> VisitKey(size_t set_index, const Key& key, const SetContent& content) {
+    ClusterClient& cluster = session_.cluster;
+    const bool is_gate = IsValidKey(key) && GetKind(key) == KeyKind::kSlotGate;
+    if (is_gate && coverage_.IsFirstRound()) gates_.AddGate(set_index, key, FindNewestRecord(content));
+    if (IsValidKey(key) && !is_gate ? coverage_.ClaimKey(set_index, key) : coverage_.IsFirstRound()) {
+      co_await CheckKey(key, cluster.GetSet(set_index).GetMembership(), content);
+    } else if (coverage_.IsFirstRound() && cluster.GetSlotMap().GetLocation(GetSlot(key)).move_id == 0 &&
+               cluster.map.GetLayout().GetTargetSet(cluster.map, GetSlot(key)) != set_index) {
+      ++findings_.report.misplaced_record_count;
     }
   }
 
-  Task<> CheckKey(const Key& key, const Membership& membership, const SetContent& content) {
+  static const Record& FindNewestRecord(const SetContent& content) {
     const auto get_version = [](const ReplicaContent& replica) { return replica.record.version; };
-    const Record& newest = std::ranges::max_element(content, {}, get_version)->record;
+    return std::ranges::max_element(content, {}, get_version)->record;
+  }
+
+  Task<> CheckKey(const Key& key, const Membership& membership, const SetContent& content) {
+    const Record& newest = FindNewestRecord(content);
     const auto report = [&](std::string description) {
       findings_.Add(key, HashVersion(newest.version), std::move(description));
     };
@@ -187,6 +242,8 @@ class Pass {
   FsckFindings& findings_;
   std::set<FileId> open_file_ids_;
   NamespaceChecker namespace_;
+  SlotCoverage coverage_{session_.cluster};
+  GateChecker gates_{session_.cluster.map};
 };
 
 }  // namespace

@@ -37,10 +37,10 @@ struct FsckReport {
 };
 
 // Compares the three replicas of every register, checks that each replica holds exactly the referenced blobs,
-// and checks the links between entries, inodes and guards. Memory grows with the directories and the
-// problems. A scan is no snapshot, so a finding is reported only if it persists, with its records unchanged,
-// for longer than servers take to settle. Needs the admin key. Fails with EAGAIN if a replica does not vote
-// at the start, or stops for half an hour.
+// and checks the links between entries, inodes and guards, and that one set owns each slot. Memory grows with
+// the directories and the problems. A scan is no snapshot, so a finding is reported only if it persists, with
+// its records unchanged, for longer than servers take to settle. Needs the admin key. Fails with EAGAIN if a
+// replica does not vote at the start, or stops for half an hour.
 Task<Result<FsckReport>> RunFsck(Session& session);
 
 }  // namespace mendfs

@@ -67,14 +67,25 @@ Task<Result<>> ReplicaCursor::Refill() {
     CO_ASSIGN_OR_RETURN(ScanReply reply, co_await AskReplica(ScanRequest{.begin = *next_row_key_}));
     std::ranges::move(reply.rows, std::back_inserter(rows_));
     next_row_key_ = std::move(reply.next_key);
+    ++page_count_;
   }
   if (blobs_.empty() && next_blob_key_) {
     CO_ASSIGN_OR_RETURN(auto blobs, co_await AskReplica(ListBlobsRequest{*next_blob_key_}));
     next_blob_key_ =
         blobs.size() < kMaxBatchCount ? std::nullopt : std::optional(GetSuccessorKey(blobs.back().key));
     std::ranges::move(blobs, std::back_inserter(blobs_));
+    ++page_count_;
   }
   co_return {};
+}
+
+void ReplicaCursor::SkipTo(const Key& key) {
+  while (!rows_.empty() && rows_.front().key < key) rows_.pop_front();
+  while (!blobs_.empty() && GetInodeKeyOfBlob(blobs_.front().key) < key) blobs_.pop_front();
+  // The key of a blob starts with that of its inode.
+  for (std::optional<Key>* next_key : {&next_row_key_, &next_blob_key_}) {
+    if (*next_key) *next_key = std::max(**next_key, key);
+  }
 }
 
 Task<Result<std::optional<Key>>> ReplicaCursor::PeekKey() {

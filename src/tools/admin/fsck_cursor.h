@@ -30,6 +30,10 @@ class ReplicaCursor {
   Task<Result<std::optional<Key>>> PeekKey();
   // REQUIRES: `key` is at or below the result of PeekKey.
   Task<Result<ReplicaContent>> TakeContent(const Key& key);
+  // Omits the keys below `key`.
+  void SkipTo(const Key& key);
+  // Rises with each reply to a scan of rows or blobs.
+  size_t GetPageCount() const { return page_count_; }
   // Adds the files that clients have reported as open.
   Task<Result<>> CollectOpenFiles(std::set<FileId>& file_ids);
 
@@ -41,6 +45,7 @@ class ReplicaCursor {
   ReplicaSet& set_;
   size_t replica_index_;
   Duration timeout_;
+  size_t page_count_ = 0;
   std::deque<ScanRow> rows_;
   std::optional<Key> next_row_key_ = Key();
   std::deque<BlobPrefix> blobs_;

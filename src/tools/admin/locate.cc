@@ -5,7 +5,9 @@
 
 #include "base/task_group.h"
 #include "client/inodes.h"
+#include "client/layout/layout_register.h"
 #include "rpc/call.h"
+#include "rpc/map_refresher.h"
 #include "tools/admin/referenced_blobs.h"
 
 namespace mendfs {
@@ -48,10 +50,7 @@ Task<> CountMissingBlobs(Session& session, Key key, const std::set<BlobId>& blob
   copy.missing_blob_count = missing_count;
 }
 
-}  // namespace
-
-Task<Placement> LocateKey(Session& session, Key key) {
-  ReplicaSet& set = session.cluster.GetSetOfKey(key);
+Task<Placement> LocateKeyInSet(Session& session, ReplicaSet& set, const Key& key) {
   std::array<Outcome<ReadReply>, kReplicaCount> replies;
   Version highest_version;
   const auto read_copy = [&](size_t index) -> Task<> {
@@ -70,13 +69,26 @@ Task<Placement> LocateKey(Session& session, Key key) {
       co_await session.scheduler.Sleep(session.cluster.timing.hedge_delay);
   }
 
-  Placement placement{session.cluster.map.GetSetIndex(GetSlot(key)), GetSlot(key)};
+  Placement placement{set.GetIndex(), GetSlot(key)};
   for (size_t index = 0; index < kReplicaCount; ++index) {
     placement.copies[index] = {set.GetMembership().members[index].server_index,
                                set.GetChannel(index).GetAddress(),
                                DescribeCopy(replies[index], highest_version)};
   }
   co_return placement;
+}
+
+}  // namespace
+
+Task<Placement> LocateKey(Session& session, Key key) {
+  ClusterClient& cluster = session.cluster;
+  if (cluster.map.layout_version > 0) co_await RefreshSlotMap(cluster);
+  while (true) {
+    Placement placement = co_await LocateKeyInSet(session, cluster.GetSetOfKey(key), key);
+    // A redirect may name a set that only a newer layout has.
+    co_await cluster.GetMapRefresher().WaitForFetch();
+    if (placement.set_index == cluster.GetSetIndexOfKey(key)) co_return placement;
+  }
 }
 
 Task<Placement> LocateFile(Session& session, FileId file_id) {

@@ -5,6 +5,7 @@
 #include "client/health/invalid_keys.h"
 #include "protocol/value_rules.h"
 #include "register/quorum_scan.h"
+#include "tools/admin/slot_coverage.h"
 
 namespace mendfs {
 namespace {
@@ -26,7 +27,7 @@ Result<> LimitBlockCount(Proposal& proposal) {
 using UsedCounts = std::map<Key, uint64_t>;
 
 void AddUsedCounts(const Key& row_key, const Value& value, UsedCounts& used_counts) {
-  if (!value.HasContent() || std::holds_alternative<Counter>(value.content)) return;
+  if (!value.HasContent() || GetKind(row_key) > KeyKind::kEntry) return;
   const auto add_count = [&](const Key& key, uint64_t count) {
     used_counts[key] = std::max(used_counts[key], count);
   };
@@ -69,24 +70,33 @@ Task<Result<>> RepairInvalidKey(Session& session, Key key, const TreeRepairOptio
                                    : RemoveInvalidKey(session, key));
 }
 
+Task<Result<>> ScanOwnedSlots(ReplicaSet& set, SlotCoverage& coverage,
+                              const std::function<Task<Result<>>(const ScanRowPair&)>& visit) {
+  for (std::optional<Key> begin = coverage.Advance(set.GetIndex(), Key()); begin;) {
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await ScanQuorum(set, {.begin = *begin}));
+    CO_RETURN_IF_ERROR(co_await coverage.VerifyPage(set.GetIndex()));
+    const MergedScan merged = MergeScans(replies[0], replies[1]);
+    for (const ScanRowPair& pair : merged.pairs) {
+      // No client reads a record on another set than its key's.
+      if (IsCanonicalKey(pair.GetKey()) ? coverage.ClaimKey(set.GetIndex(), pair.GetKey())
+                                        : coverage.IsFirstRound())
+        CO_RETURN_IF_ERROR(co_await visit(pair));
+    }
+    begin = coverage.Advance(set.GetIndex(), merged.next_key);
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<>> ScanAllSets(Session& session, std::function<Task<Result<>>(const ScanRowPair&)> visit) {
-  for (size_t index = 0; index < session.cluster.GetSetCount(); ++index) {
-    for (std::optional<Key> begin = Key(); begin;) {
-      CO_ASSIGN_OR_RETURN(const auto replies,
-                          co_await ScanQuorum(session.cluster.GetSet(index), {.begin = *begin}));
-      const MergedScan merged = MergeScans(replies[0], replies[1]);
-      begin = merged.next_key;
-      for (const ScanRowPair& pair : merged.pairs) {
-        // No client reads a record on another set than its key's.
-        if (!IsCanonicalKey(pair.GetKey()) ||
-            session.cluster.map.GetSetIndex(GetSlot(pair.GetKey())) == index)
-          CO_RETURN_IF_ERROR(co_await visit(pair));
-      }
-    }
+  SlotCoverage coverage(session.cluster);
+  while (true) {
+    const std::vector<size_t> set_indexes = co_await coverage.StartRound();
+    if (set_indexes.empty()) co_return {};
+    for (const size_t index : set_indexes)
+      CO_RETURN_IF_ERROR(co_await ScanOwnedSlots(session.cluster.GetSet(index), coverage, visit));
   }
-  co_return {};
 }
 
 void VisitValues(const ScanRowPair& pair,

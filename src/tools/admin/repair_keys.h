@@ -9,7 +9,7 @@
 
 namespace mendfs {
 
-// Visits the rows of a quorum, one key at a time.
+// Visits the rows of a quorum, one key at a time, and each once also while slots move.
 Task<Result<>> ScanAllSets(Session& session, std::function<Task<Result<>>(const ScanRowPair&)> visit);
 // Visits each version of a canonical key once.
 void VisitValues(const ScanRowPair& pair,
