@@ -28,6 +28,7 @@ bool HasValidIndexes(const Layout& layout, const ClusterMap& map) {
     min_server_index = server_index + kReplicaCount;
   }
   return min_server_index <= server_count && layout.set_states.size() <= set_count &&
+         std::cmp_less(std::ranges::count(layout.set_states, SetState::kRemoved), set_count) &&
          std::ranges::all_of(layout.set_states, [](SetState state) { return state <= SetState::kRemoved; }) &&
          std::ranges::all_of(layout.removed_server_indexes,
                              [&](size_t index) { return index < server_count; }) &&

@@ -82,6 +82,27 @@ TEST_F(ConfigTest, NamesTheLineAndTheCauseOfEachError) {
   EXPECT_TRUE(HasErrorCode(LoadConfig(directory), EISDIR));
 }
 
+TEST_F(ConfigTest, SparesTakeTheIndexesAroundAddedSets) {
+  const std::string text = std::string(kValidText) + R"([[spares]]
+address = "early:1"
+[[added_sets]]
+first_server_index = 4
+removed = true
+servers = [{ address = "d:1", removed = true }, { address = "e:1" }, { address = "f:1" }]
+[[spares]]
+address = "d:1"
+)";
+  ASSERT_TRUE(SaveConfig(LoadText(text).value(), path));
+  const ClusterMap map = LoadConfig(path).value().cluster_map;
+  EXPECT_EQ(map.GetServerAddress(3), "early:1");
+  EXPECT_EQ(map.GetServerAddress(map.GetInitialServerIndex(4)), "e:1");
+  EXPECT_EQ(map.GetServerAddress(7), "d:1");
+  EXPECT_THAT(map.ListRemainingSetIndexes(), testing::ElementsAre(0));
+  EXPECT_THAT(map.removed_server_indexes, testing::ElementsAre(4));
+  EXPECT_THAT(LoadText(absl::StrReplaceAll(text, {{"index = 4", "index = 6"}})).error().message,
+              HasSubstr("line 14: set 1 needs first_server_index = 5"));
+}
+
 TEST_F(ConfigTest, RefusesADeeplyDottedKey) {
   std::string text = "\nkey";
   for (int index = 0; index < 200'000; ++index) text += ".key";

@@ -21,9 +21,9 @@ class SparesRun : public DirectedRun, public TestHooks {
 
   explicit SparesRun(size_t set_count = 1, size_t spare_count = 2,
                      std::optional<SafetyRule> disabled_rule = std::nullopt)
-      : DirectedRun(
-            {.set_count = set_count, .spare_count = spare_count, .timing = {.replace_after = kReplaceAfter}}),
-        disabled_rule_(disabled_rule) {
+      : SparesRun({.set_count = set_count, .spare_count = spare_count}, disabled_rule) {}
+  explicit SparesRun(SimulatedClusterOptions options, std::optional<SafetyRule> disabled_rule = std::nullopt)
+      : DirectedRun(SetReplaceAfter(std::move(options))), disabled_rule_(disabled_rule) {
     test_hooks = this;
   }
   ~SparesRun() override { test_hooks = nullptr; }
@@ -107,6 +107,11 @@ class SparesRun : public DirectedRun, public TestHooks {
   std::map<std::string, size_t> branch_counts_;
 
  private:
+  static SimulatedClusterOptions SetReplaceAfter(SimulatedClusterOptions options) {
+    options.timing.replace_after = kReplaceAfter;
+    return options;
+  }
+
   ServerConnection Connect(size_t server_index) {
     ClusterClient& cluster = client_.GetSession().cluster;
     return {cluster, server_index, cluster.map.GetServerAddress(server_index)};

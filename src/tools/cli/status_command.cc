@@ -83,8 +83,8 @@ void PrintRebalanceLine(CommandClient& client) {
   if (client.session.cluster.map.layout_version == 0) return;
   const Result<RebalanceStatus> status = client.loop.RunUntilComplete(FetchRebalanceStatus(client.session));
   if (!status || (status->slots_to_move + status->slots_to_release == 0 && !status->is_paused)) return;
-  fmt::print("Rebalance: {} slots to move{}; see `mendfs rebalance status`\n", status->slots_to_move,
-             status->is_paused ? ", paused" : "");
+  fmt::print("Rebalance: {} slots to move and {} to release{}; see `mendfs rebalance status`\n",
+             status->slots_to_move, status->slots_to_release, status->is_paused ? ", paused" : "");
 }
 
 Result<> PrintStatus(const StatusArguments& arguments) {
