@@ -27,9 +27,8 @@ Task<std::vector<size_t>> SlotCoverage::StartRound() {
 }
 
 Task<Result<>> SlotCoverage::VerifyPage(size_t set_index) {
-  // The page's header may have revealed the first layout.
-  co_await cluster_.GetMapRefresher().WaitForFetch();
-  if (cluster_.map.layout_version == 0 && cluster_.GetSlotMap().GetVersion() == 0) co_return {};
+  // The header of the page may have revealed the first layout.
+  if (cluster_.map.layout_version == 0 && !cluster_.GetMapRefresher().HasSeenChanges()) co_return {};
   ReplicaSet& set = cluster_.GetSet(set_index);
   for (Retry retry(cluster_); !co_await MergeSlotMapOfSet(set);) {
     if (!co_await retry.BackOff()) co_return set.MakeNoQuorumError();
