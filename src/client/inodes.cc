@@ -96,7 +96,7 @@ Attributes MakeAttributes(FileId file_id, const Inode& inode) {
           .mode = inode.mode,
           .user_id = inode.user_id,
           .group_id = inode.group_id,
-          .link_count = static_cast<uint32_t>(inode.link_ids.size()),
+          .link_count = static_cast<uint32_t>(inode.CountNames()),
           .size = std::min(inode.size, kMaxFileBytes),
           .allocated_bytes = CountAllocatedBytes(inode),
           .device = inode.device,

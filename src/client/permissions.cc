@@ -128,7 +128,8 @@ Inode MakeInode(const Credentials& credentials, const Inode& directory, uint32_t
           .access_time = time,
           .modification_time = time,
           .change_time = time,
-          .summary = S_ISDIR(mode) ? std::optional(DirectorySummary{.is_complete = true}) : std::nullopt};
+          .summary = S_ISDIR(mode) ? std::optional(DirectorySummary{.is_complete = true}) : std::nullopt,
+          .project_id = directory.project_id};
 }
 
 }  // namespace mendfs

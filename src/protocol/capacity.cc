@@ -13,6 +13,7 @@ std::optional<SetCapacity> ComputeSetCapacity(
     ++voter_count;
     capacity.total_bytes = std::min(capacity.total_bytes, status->space.set_capacity_bytes);
     capacity.free_bytes = std::min(capacity.free_bytes, status->space.set_available_bytes);
+    capacity.usable_bytes = std::min(capacity.usable_bytes, status->space.usable_bytes);
     capacity.data_bytes = std::max(capacity.data_bytes, status->space.data_bytes);
   }
   return voter_count < kQuorumSize ? std::nullopt : std::optional(capacity);

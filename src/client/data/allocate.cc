@@ -9,6 +9,7 @@
 #include "client/operations.h"
 #include "client/operations/get_capacity.h"
 #include "client/permissions.h"
+#include "client/projects/quota.h"
 #include "rpc/map_refresher.h"
 #include "rpc/redirects.h"
 
@@ -16,10 +17,12 @@ namespace mendfs {
 namespace {
 
 // Takes as much of `range` for written as the file's data could cover, which needs no page of its map.
-Result<> CheckRangeFits(const Inode& inode, ByteRange range, uint64_t free_bytes) {
+uint64_t CountNeededBytes(const Inode& inode, ByteRange range) {
   const uint64_t bytes_below_size = SubtractSaturating(std::min(range.end, inode.size), range.begin);
-  const uint64_t needed_bytes =
-      range.end - range.begin - std::min(bytes_below_size, inode.extent_map.CountDataBytes());
+  return range.end - range.begin - std::min(bytes_below_size, inode.extent_map.CountDataBytes());
+}
+
+Result<> CheckRangeFits(uint64_t needed_bytes, uint64_t free_bytes) {
   if (needed_bytes <= free_bytes) return {};
   return MakeError(ENOSPC, "the range needs {} bytes, and the file's replica set has {} free", needed_bytes,
                    free_bytes);
@@ -39,10 +42,17 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
     CO_ASSIGN_OR_RETURN(
         capacity, co_await FollowRedirects(session.cluster, GetSlot(MakeInodeKey(file_id)), GetSetCapacity));
   }
+  QuotaCharge charge;
+  bool is_quota_checked = false;
   const auto allocate = [&](Proposal& proposal, const Inode& current) -> Result<> {
     RETURN_IF_ERROR(CheckLockIntent(credentials, proposal));
     RETURN_IF_ERROR(CheckRegularFile(current));
-    if (capacity) RETURN_IF_ERROR(CheckRangeFits(current, range, capacity->free_bytes));
+    if (capacity) {
+      charge = {current.project_id, CountNeededBytes(current, range)};
+      RETURN_IF_ERROR(CheckRangeFits(charge.byte_count, capacity->free_bytes));
+      if (charge.project_id != 0 && charge.byte_count != 0 && !is_quota_checked)
+        return MakeError(kNeedsQuotaCheck);
+    }
     ASSIGN_OR_RETURN(const uint32_t mode, GetModeAfterWrite(credentials, GetPermissions(current)));
     RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kInPlaceChange));
     const uint64_t size = options.keeps_size ? current.size : std::max(current.size, range.end);
@@ -58,6 +68,10 @@ Task<Result<>> Allocate(Session& session, const Credentials& credentials, FileId
     inode.mode = mode;
     return {};
   };
+  const Result<> result = co_await EditFile(session, file_id, allocate, fence);
+  if (!HasErrorCode(result, kNeedsQuotaCheck)) co_return result;
+  CO_RETURN_IF_ERROR(co_await CheckQuotaHasBytes(session, charge.project_id, charge.byte_count));
+  is_quota_checked = true;
   co_return co_await EditFile(session, file_id, allocate, std::move(fence));
 }
 

@@ -4,6 +4,7 @@
 #include "client/data/extent_edits.h"
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "client/projects/quota.h"
 
 namespace mendfs {
 
@@ -19,6 +20,8 @@ Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& c
                                           WriteCondition condition) {
   MENDFS_CHECK(bytes.GetSize() <= kMaxAtomicBytes);
   uint64_t written_offset = 0;
+  QuotaCharge charge;
+  bool is_charged = false;
   const auto write = [&](Proposal& proposal, const Inode& current) -> Result<> {
     RETURN_IF_ERROR(CheckRegularFile(current));
     written_offset = offset.value_or(current.size);
@@ -31,6 +34,9 @@ Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& c
     RETURN_IF_ERROR(CheckExtentLimit(current));
     ASSIGN_OR_RETURN(const uint32_t mode, GetModeAfterWrite(credentials, GetPermissions(current)));
     RETURN_IF_ERROR(proposal.RequireSpace());
+    charge = MakeWriteCharge(current, {written_offset, written_offset + bytes.GetSize()});
+    if (!is_charged) RETURN_IF_ERROR(TryChargeQuota(session, charge));
+    is_charged = true;
     AddDataEdit(proposal, written_offset, bytes);
     Inode& inode = ModifyInode(proposal);
     inode.modification_time = AdvanceChangeTime(session, inode);
@@ -39,8 +45,13 @@ Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& c
   };
   UploadLimiter::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadLimiter());
   co_await permit.Acquire(bytes.GetSize());
-  CO_RETURN_IF_ERROR(
-      co_await EditFile(session, file_id, write, std::move(fence), std::move(condition.reservation)));
+  Result<> result = co_await EditFile(session, file_id, write, fence, std::move(condition.reservation));
+  if (HasErrorCode(result, kNeedsQuotaCheck)) {
+    CO_RETURN_IF_ERROR(co_await ChargeQuota(session, charge));
+    is_charged = true;
+    result = co_await EditFile(session, file_id, write, std::move(fence));
+  }
+  CO_RETURN_IF_ERROR(result);
   co_return written_offset;
 }
 

@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "client/operations.h"
 #include "client/transaction/entries.h"
+#include "protocol/projects.h"
 #include "protocol/scan_merge.h"
 #include "register/quorum_scan.h"
 
@@ -61,12 +62,25 @@ Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& fir
   }
 }
 
-Task<Result<>> ResolveCandidate(Session& session, const Key& key, SnapshotPointer snapshot,
-                                DirectoryEntry& entry) {
-  CO_ASSIGN_OR_RETURN(const std::optional<Link> link,
-                      co_await ResolveEntry(session, key, {}, std::move(snapshot)));
-  if (link) entry = {std::string(GetName(key)), link->file_id, link->type};
-  co_return {};
+// Returns the names that have links.
+Task<Result<std::vector<std::pair<std::string, Link>>>> ResolveCandidates(
+    Session& session, std::span<const std::pair<Key, SnapshotPointer>> candidates) {
+  std::vector<std::pair<std::string, Link>> links(candidates.size());
+  const auto resolve = [&](size_t index) -> Task<Result<>> {
+    const Key& key = candidates[index].first;
+    CO_ASSIGN_OR_RETURN(std::optional<Link> link,
+                        co_await ResolveEntry(session, key, {}, candidates[index].second));
+    if (link) links[index] = {std::string(GetName(key)), std::move(*link)};
+    co_return {};
+  };
+  TaskGroup steps(session.scheduler);
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    co_await steps.WaitUntilBelow(kMaxConcurrentResolutions);
+    steps.Spawn(resolve(index));
+  }
+  CO_RETURN_IF_ERROR(co_await steps.Join());
+  std::erase_if(links, [](const auto& link) { return link.first.empty(); });
+  co_return links;
 }
 
 }  // namespace
@@ -81,7 +95,9 @@ Task<Result<std::vector<DirectoryEntry>>> ReadDirectoryPage(Session& session, Fi
   }
   CO_RETURN_IF_ERROR(co_await steps.Join());
 
-  DirectoryCursor next_cursor{.shard_index = cursor.shard_index, .is_large = cursor.is_large};
+  DirectoryCursor next_cursor{.shard_index = cursor.shard_index,
+                              .is_large = cursor.is_large,
+                              .lists_registry = cursor.lists_registry};
   std::vector<std::pair<Key, SnapshotPointer>> candidates;
   for (ShardPage& page : pages) {
     std::ranges::move(page.candidates, std::back_inserter(candidates));
@@ -92,15 +108,25 @@ Task<Result<std::vector<DirectoryEntry>>> ReadDirectoryPage(Session& session, Fi
     }
     ++next_cursor.shard_index;
   }
-  std::vector<DirectoryEntry> entries(candidates.size());
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    co_await steps.WaitUntilBelow(kMaxConcurrentResolutions);
-    steps.Spawn(ResolveCandidate(session, candidates[index].first, candidates[index].second, entries[index]));
+  CO_ASSIGN_OR_RETURN(auto links, co_await ResolveCandidates(session, candidates));
+  std::vector<DirectoryEntry> entries;
+  entries.reserve(links.size());
+  for (auto& [name, link] : links) {
+    if (directory_id != kRootId || name != kRegistryName || cursor.lists_registry)
+      entries.push_back({std::move(name), link.file_id, link.type});
   }
-  CO_RETURN_IF_ERROR(co_await steps.Join());
-  std::erase_if(entries, [](const DirectoryEntry& entry) { return entry.name.empty(); });
   cursor = std::move(next_cursor);
   co_return entries;
+}
+
+Task<Result<ShardLinks>> ReadShardLinks(Session& session, Key guard_key, std::string first_name,
+                                        uint32_t row_limit) {
+  ShardPage page;
+  CO_RETURN_IF_ERROR(co_await ScanShard(session, std::move(guard_key), first_name, row_limit, page));
+  ShardLinks result;
+  CO_ASSIGN_OR_RETURN(result.links, co_await ResolveCandidates(session, page.candidates));
+  if (page.next_key) result.next_name = GetName(*page.next_key);
+  co_return result;
 }
 
 Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(Session& session, FileId directory_id,

@@ -10,4 +10,13 @@ namespace mendfs {
 Task<Result<std::vector<DirectoryEntry>>> ReadDirectoryPage(Session& session, FileId directory_id,
                                                             DirectoryCursor& cursor);
 
+struct ShardLinks {
+  std::vector<std::pair<std::string, Link>> links;  // Sorted by name.
+  std::optional<std::string> next_name;             // Empty at the end of the shard.
+};
+
+// Returns about `row_limit` names of one shard from `first_name` on, with their whole links.
+Task<Result<ShardLinks>> ReadShardLinks(Session& session, Key guard_key, std::string first_name,
+                                        uint32_t row_limit);
+
 }  // namespace mendfs

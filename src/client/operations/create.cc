@@ -3,6 +3,8 @@
 
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "client/projects/membership.h"
+#include "client/projects/quota.h"
 #include "client/transaction/entries.h"
 #include "client/transaction/entry_update.h"
 #include "client/transaction/materialize.h"
@@ -54,6 +56,26 @@ std::optional<Intent> PredictRename(Session& session, const Location& location, 
   return Intent{session.proposer.MakeOperationId(), std::move(commit_key)};
 }
 
+void CopyAttributes(const Inode& source, Inode& inode) {
+  inode.mode = source.mode;
+  inode.user_id = source.user_id;
+  inode.group_id = source.group_id;
+  inode.access_time = source.access_time;
+  inode.modification_time = source.modification_time;
+  inode.extended_attributes = source.extended_attributes;
+}
+
+// An existing name gives EEXIST rather than EDQUOT, so that `mkdir -p` and O_CREAT work in a full project.
+Task<Result<>> ChargeNewFile(Session& session, const Key& key, const Inode& directory,
+                             std::optional<Link>* existing_link) {
+  const Result<> result =
+      co_await ChargeQuota(session, {.project_id = directory.project_id, .file_count = 1});
+  if (!HasErrorCode(result, EDQUOT)) co_return result;
+  CO_ASSIGN_OR_RETURN(const std::optional<Link> link, co_await ResolveEntry(session, key, {}));
+  if (existing_link != nullptr) *existing_link = link;
+  co_return link ? MakeError(EEXIST) : result;
+}
+
 struct CreateRequest {
   Session& session;
   const Credentials& credentials;
@@ -73,13 +95,15 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
     for (const Key& guard_key : MakeGuardKeys(file_id))
       CO_RETURN_IF_ERROR(co_await CheckSetAcceptsGuard(session.cluster, guard_key, file.max_space_need));
   }
-  const Link link{file_id, session.proposer.MakeOperationId(), file.mode & S_IFMT};
+  const Link link{file_id, session.proposer.MakeOperationId(), file.mode & S_IFMT, file.removal};
   Creation creation{MakeInode(credentials, directory, file.mode, session.scheduler.GetWallTime()),
                     session.proposer.MakeBallot(MakeInodeKey(file_id))};
   const Slot file_slot = GetSlot(MakeInodeKey(file_id));
   if (const size_t set_index = session.cluster.GetSetIndexOfSlot(file_slot);
       set_index != session.cluster.map.GetInitialSetIndex(file_slot))
     creation.ballot_set_index = set_index;
+  if (file.attributes != nullptr) CopyAttributes(*file.attributes, creation.inode);
+  if (location.directory_id == kRootId && location.name == kRegistryName) creation.inode.project_id = 0;
   creation.inode.link_ids = {link.id};
   creation.inode.device = file.device;
   creation.inode.symlink_target = file.symlink_target;
@@ -126,17 +150,25 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
                                 const NewFile& file, std::optional<Link>* existing_link,
                                 std::shared_ptr<void>* keep_open) {
   CO_RETURN_IF_ERROR(CheckNewFile(file));
+  const TimePoint start_time = session.scheduler.GetTime();
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) co_return MakeError(EEXIST);
   const Key key = MakeEntryKey(location.directory_id, location.name);
   // A new client has only just learned that the set count has changed.
   if (S_ISDIR(file.mode) && location.directory_id == kRootId)
     co_await session.cluster.GetMapRefresher().FetchNow();
+  if (directory->project_id != 0)
+    CO_RETURN_IF_ERROR(co_await ChargeNewFile(session, key, *directory, existing_link));
   const CreateRequest request{session, credentials, location,      file,
                               key,     *directory,  existing_link, keep_open};
-  co_return co_await session.file_ids.PlaceFile(
+  const Result<Attributes> attributes = co_await session.file_ids.PlaceFile(
       GetSlot(key), ChooseShardCount(session, location.directory_id, file),
       [&](FileId file_id) { return AttemptCreate(request, file_id); });
+  if (attributes && !credentials.may_use_registry) {
+    const LabeledDirectory parent{location.directory_id, directory->project_id};
+    CheckLabelIfSlow(session, start_time, parent, parent, {attributes->file_id, {}, file.mode & S_IFMT});
+  }
+  co_return attributes;
 }
 
 }  // namespace mendfs

@@ -1,6 +1,7 @@
 #include "client/operations/link.h"
 
 #include "client/operations.h"
+#include "client/projects/membership.h"
 #include "client/transaction/settle.h"
 #include "rpc/retry.h"
 
@@ -15,10 +16,16 @@ Task<Result<Link>> AddPendingLink(Session& session, const LinkRequest& request) 
         other_intent = FindBlockingIntent(proposal.GetValue());
         if (other_intent) return MakeError(ECANCELED);
         if (S_ISDIR(inode.mode)) return MakeError(EPERM, "a directory cannot be hard-linked");
-        if (inode.link_ids.empty() && !request.is_first_link)
+        const bool uses_trash = request.is_restore || !request.removal.empty();
+        if (uses_trash && inode.link_ids.empty()) return MakeError(ESTALE, "the file has no links");
+        if (!uses_trash && inode.CountNames() == 0 && !request.is_first_link)
           return MakeError(ENOENT, "the file has no links");
         if (inode.link_ids.size() >= kMaxLinkCount)
           return MakeError(EMLINK, "a file has at most {} links", kMaxLinkCount);
+        if (request.refused_project_id != nullptr && inode.project_id != request.directory->project_id) {
+          *request.refused_project_id = inode.project_id;
+          return MakeError(EXDEV);
+        }
         RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kNewName));
         link = AnnounceLink(session, proposal, request);
         return {};
@@ -35,7 +42,13 @@ Task<Result<Link>> AddPendingLink(Session& session, const LinkRequest& request) 
 
 Link AnnounceLink(Session& session, Proposal& proposal, const LinkRequest& request) {
   Inode& inode = ModifyInode(proposal);
-  const Link link{request.file_id, session.proposer.MakeOperationId(), inode.mode & S_IFMT};
+  const Link link{request.file_id, session.proposer.MakeOperationId(), inode.mode & S_IFMT, request.removal};
+  const FileId project_id = request.directory->project_id;
+  if (!request.removal.empty()) {
+    inode.trash_link_ids.push_back(link.id);
+  } else if (project_id != 0 || inode.CountNames() == 0) {
+    SetLabel(session, proposal, project_id);
+  }
   inode.link_ids.push_back(link.id);
   proposal.Modify().intent = Intent{link.id, request.entry_key};
   return link;
@@ -54,9 +67,10 @@ Task<Result<>> LinkFile(Session& session, const Credentials& credentials, const 
     }
     const auto protection =
         std::exchange(is_retry, true) ? ProtectIntent(session, {link->id, request.entry_key}) : nullptr;
-    Receipt receipt{.id = link->id,
-                    .intent_keys = {MakeInodeKey(request.file_id)},
-                    .renamed_file_id = request.is_first_link ? 0 : request.file_id};
+    Receipt receipt{
+        .id = link->id,
+        .intent_keys = {MakeInodeKey(request.file_id)},
+        .renamed_file_id = request.is_first_link || !request.removal.empty() ? 0 : request.file_id};
     co_return co_await CommitEntry(session, credentials,
                                    {.key = request.entry_key,
                                     .directory = request.directory,
@@ -68,15 +82,28 @@ Task<Result<>> LinkFile(Session& session, const Credentials& credentials, const 
 
 Task<Result<Attributes>> CreateHardLink(Session& session, const Credentials& credentials, FileId file_id,
                                         const Location& location) {
+  const TimePoint start_time = session.scheduler.GetTime();
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) co_return MakeError(EEXIST);
   UpdateLimiter::Permit permit(session.update_limiter, MakeInodeKey(file_id));
   CO_RETURN_IF_ERROR(co_await permit.Acquire(kMaxConcurrentLinks));
   // Settles this session's earlier unlinks of the file, so that the link count is current.
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetAttributes(session, file_id));
-  const LinkRequest request{file_id, MakeEntryKey(location.directory_id, location.name), directory};
+  FileId file_project_id = 0;
+  LinkRequest request{.file_id = file_id,
+                      .entry_key = MakeEntryKey(location.directory_id, location.name),
+                      .directory = directory,
+                      .refused_project_id = &file_project_id};
   CO_RETURN_IF_ERROR(co_await session.cluster.WaitForQuorum(request.entry_key));
-  CO_RETURN_IF_ERROR(co_await LinkFile(session, credentials, request));
+  Result<> result = co_await LinkFile(session, credentials, request);
+  if (HasErrorCode(result, EXDEV)) {
+    CO_RETURN_IF_ERROR(co_await CheckLinkWithinProject(session, file_project_id, directory->project_id));
+    request.refused_project_id = nullptr;
+    result = co_await LinkFile(session, credentials, request);
+  }
+  CO_RETURN_IF_ERROR(result);
+  const LabeledDirectory parent{location.directory_id, directory->project_id};
+  CheckLabelIfSlow(session, start_time, parent, parent, {file_id, {}, attributes.mode & S_IFMT});
   // The link has committed, so a failure to read the new attributes must not fail the call.
   co_return (co_await GetAttributes(session, file_id)).value_or(attributes);
 }

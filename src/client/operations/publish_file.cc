@@ -4,6 +4,8 @@
 #include "client/operations.h"
 #include "client/operations/link.h"
 #include "client/permissions.h"
+#include "client/projects/membership.h"
+#include "client/projects/quota.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -85,6 +87,10 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     first.chunks.push_back(chunk);
   }
   const bool is_complete = first.is_complete;
+  const FileId project_id = request.directory->project_id;
+  if (project_id != 0)
+    CO_RETURN_IF_ERROR(
+        co_await ChargeQuota(session, {project_id, CountBytes(first.chunks), /*file_count=*/1}));
   // The wait precedes the announcement of the link, which servers would fence meanwhile.
   UpdateLimiter::Permit link_permit(session.update_limiter, request.entry_key);
   if (is_complete) {
@@ -130,9 +136,12 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
   if (resolve_again) {
     CO_ASSIGN_OR_RETURN(final_location, MarkNotApplied(co_await resolve_again()));
   }
+  const TimePoint read_time = session.scheduler.GetTime();
   CO_RETURN_IF_ERROR(MarkNotApplied(co_await OpenDestination(session, credentials, final_location, request)));
-  if (request.entry_key != announced_key) link.reset();
+  const LabeledDirectory parent{final_location.directory_id, request.directory->project_id};
+  if (request.entry_key != announced_key || parent.project_id != project_id) link.reset();
   CO_RETURN_IF_ERROR(co_await LinkFile(session, credentials, request, link));
+  CheckLabelIfSlow(session, read_time, parent, parent, {request.file_id, {}, S_IFREG});
   attributes.link_count = 1;
   co_return attributes;
 }

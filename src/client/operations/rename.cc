@@ -3,6 +3,7 @@
 #include "client/health/pending_repair.h"
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "client/projects/membership.h"
 #include "client/transaction/ancestors.h"
 #include "client/transaction/commit.h"
 #include "client/transaction/entries.h"
@@ -35,8 +36,14 @@ struct RenameRequest {
   InodePointer destination_directory;
   RenameMode mode;
   AncestorCheck ancestors;
+  TimePoint start_time;
   bool is_retry = false;
   std::unique_ptr<FifoLock> queue_lock;
+
+  LabeledDirectory GetSource() const { return {GetFileId(source_key), source_directory->project_id}; }
+  LabeledDirectory GetDestination() const {
+    return {GetFileId(destination_key), destination_directory->project_id};
+  }
 
   bool IsMove(const Link& link) const {
     return link.IsDirectory() && GetFileId(source_key) != GetFileId(destination_key);
@@ -86,6 +93,19 @@ Task<Result<>> PrepareCommit(RenameRequest& request, const Intent& intent, const
   CO_RETURN_IF_ERROR(
       co_await CheckStickyBit(session, request.credentials, *request.source_directory, link.file_id));
   const bool is_new_file = change.receipt.renamed_file_id == 0;
+  if (request.GetSource().project_id != 0 || request.GetDestination().project_id != 0) {
+    CO_ASSIGN_OR_RETURN(
+        const FileId project_id,
+        co_await CheckRenameWithinProject(session, request.GetSource(), request.GetDestination(), link));
+    // The walk of a new project may miss a file that is being renamed, but begins after that of a new file.
+    const bool is_inherited =
+        is_new_file && request.GetSource().project_id == project_id &&
+        session.cluster.clock.GetAge(link.id.clock) < GetProjectDelay(session.cluster.timing);
+    if (!link.IsDirectory() && !is_inherited) {
+      change.receipt.renamed_file_id = link.file_id;
+      change.receipt.project_id = project_id;
+    }
+  }
   if (!is_new_file && !request.IsWithinSet() && MayBeRevivedName(session, request.source_key) &&
       IsEnabled(SafetyRule::kRenameRecordsRecoveredSource))
     CO_RETURN_IF_ERROR(co_await RecordRevivedSource(request, link));
@@ -187,7 +207,9 @@ Task<Result<>> AttemptRename(RenameRequest& request) {
     co_await WithdrawIntents(session, change.receipt.intent_keys, intent.id);
     co_return result;
   }
-  co_return co_await CommitEntry(session, request.credentials, std::move(change));
+  CO_RETURN_IF_ERROR(co_await CommitEntry(session, request.credentials, std::move(change)));
+  CheckLabelIfSlow(session, request.start_time, request.GetSource(), request.GetDestination(), link);
+  co_return {};
 }
 
 }  // namespace
@@ -197,7 +219,8 @@ Task<Result<>> Rename(Session& session, const Credentials& credentials, const Lo
   RenameRequest request{.session = session,
                         .credentials = credentials,
                         .mode = mode,
-                        .ancestors = {session, destination.directory_id, std::move(get_hints)}};
+                        .ancestors = {session, destination.directory_id, std::move(get_hints)},
+                        .start_time = session.scheduler.GetTime()};
   CO_ASSIGN_OR_RETURN(request.source_directory, co_await OpenParent(session, credentials, source));
   CO_ASSIGN_OR_RETURN(request.destination_directory, co_await OpenParent(session, credentials, destination));
   if (IsDotName(source.name) || IsDotName(destination.name))

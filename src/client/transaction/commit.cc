@@ -5,6 +5,7 @@
 #include "client/directory/late_timestamps.h"
 #include "client/locks/guarded_change.h"
 #include "client/permissions.h"
+#include "client/projects/trash.h"
 #include "client/transaction/close_directory.h"
 #include "client/transaction/displaced_file.h"
 #include "client/transaction/entry_update.h"
@@ -126,7 +127,12 @@ class Commit {
     if (ExposesUnlink(link))
       CO_RETURN_IF_ERROR(co_await session_.cluster.WaitForQuorum(MakeInodeKey(link.file_id)));
     CO_RETURN_IF_ERROR(co_await CheckStickyBit(session_, credentials_, *change_.directory, link.file_id));
-    if (!link.IsDirectory()) co_return {};
+    if (link.IsDirectory()) CO_RETURN_IF_ERROR(co_await CloseDisplacedDirectory(link));
+    const PendingRemoval removal{change_.key, change_.directory, link, change_.link.has_value()};
+    co_return co_await AddToTrash(session_, credentials_, removal);
+  }
+
+  Task<Result<>> CloseDisplacedDirectory(Link link) {
     const Intent intent{change_.receipt.id, change_.key, link.id};
     // The caller is responsible for intents of its own.
     if (change_.receipt.intent_keys.empty() && !protection_) protection_ = ProtectIntent(session_, intent);
@@ -141,7 +147,9 @@ class Commit {
     if (link.IsDirectory() != change_.is_directory) return MakeError(link.IsDirectory() ? EISDIR : ENOTDIR);
     if (checked_link_id_ == link.id) return check_result_;
     const bool needs_check = link.IsDirectory() || IsRemovalRestricted(credentials_, *change_.directory) ||
-                             (!GetSetOfFile(link).HasQuorum() && ExposesUnlink(link));
+                             (!GetSetOfFile(link).HasQuorum() && ExposesUnlink(link)) ||
+                             (MayNeedTrash(session_, *change_.directory, change_.link.has_value()) &&
+                              (!checked_link_id_ || IsEnabled(SafetyRule::kTrashChecksLink)));
     return MakeResult(needs_check ? kNeedsDisplacementCheck : 0);
   }
 
@@ -149,6 +157,8 @@ class Commit {
   void ReserveKey(Proposal& proposal, const Link& displaced) {
     // Closing a directory takes many rounds, and a read without a quorum takes until its timeout.
     if (displaced.IsDirectory() || !GetSetOfFile(displaced).HasQuorum()) return;
+    // The trash may have to fence the intent of a file lock, on this key.
+    if (credentials_.lock_intent_clock && change_.directory->project_id != 0) return;
     reservation_ = std::make_shared<CompletionSignal>(session_.scheduler);
     proposal.ReserveKey(reservation_);
   }
@@ -165,6 +175,7 @@ class Commit {
     RETURN_IF_ERROR(MakeResult(change_.error_code));
     receipt.displaced_link = entry.link;
     if (entry.link) {
+      receipt.displaced_link->removal.clear();
       const Result<> result = CheckDisplacedLink(*entry.link);
       if (HasErrorCode(result, kNeedsDisplacementCheck)) ReserveKey(proposal, *entry.link);
       if (result || HasErrorCode(result, kIsSameFile))

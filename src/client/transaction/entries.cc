@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "client/permissions.h"
+#include "client/projects/project_cache.h"
 #include "client/transaction/materialize.h"
 #include "rpc/retry.h"
 
@@ -26,12 +27,17 @@ Task<Result<SnapshotPointer>> FollowIntents(Session& session, const Key& key, Sn
 
 Task<Result<InodePointer>> OpenParent(Session& session, const Credentials& credentials,
                                       const Location& location) {
+  const TimePoint read_time = session.scheduler.GetTime();
   Result<InodePointer> directory = co_await ReadInode(session, location.directory_id);
   if (HasErrorCode(directory, ESTALE)) co_return MakeError(ENOENT, "the directory has been removed");
   if (!directory) co_return directory;
   if (!S_ISDIR((*directory)->mode)) co_return MakeError(ENOTDIR);
   CO_RETURN_IF_ERROR(CheckPermission(credentials, **directory, X_OK));
   CO_RETURN_IF_ERROR(CheckName(location.name));
+  if (location.directory_id == kRootId && location.name == kRegistryName && !credentials.may_use_registry)
+    co_return MakeError(EPERM, "the name {:?} in the root is reserved for projects", kRegistryName);
+  if (IsProjectRoot(location.directory_id, **directory))
+    RecordProjectRoot(session, location.directory_id, directory->get(), read_time);
   co_return directory;
 }
 

@@ -109,6 +109,7 @@ void EraseLink(Session& session, Proposal& proposal, const Link& link, const Rec
   if (current == nullptr || std::ranges::none_of(current->link_ids, is_removed)) return;
   auto& inode = proposal.Modify().GetOrCreate<Inode>();
   std::erase_if(inode.link_ids, is_removed);
+  std::erase_if(inode.trash_link_ids, is_removed);
   AdvanceChangeTime(session, inode, receipt);
 }
 
@@ -130,6 +131,12 @@ Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileI
         if (inode == nullptr) return {};
         if (receipt.id.clock > inode->change_clock || receipt.time > inode->change_time)
           AdvanceChangeTime(session, proposal.Modify().GetOrCreate<Inode>(), receipt);
+        if (receipt.project_id != 0 && receipt.project_id != inode->project_id &&
+            receipt.id.clock > inode->project_clock && IsEnabled(SafetyRule::kRenameLabelsFile)) {
+          auto& labeled = proposal.Modify().GetOrCreate<Inode>();
+          labeled.project_id = receipt.project_id;
+          labeled.project_clock = receipt.id.clock;
+        }
         if (receipt.move_sequence > inode->move_sequence) {
           auto& moved = proposal.Modify().GetOrCreate<Inode>();
           moved.move_sequence = receipt.move_sequence;
@@ -154,7 +161,7 @@ void EraseIntent(const Session& session, const Key& key, Value& value, const Rec
     entry->creation.reset();
   }
   if (auto* inode = std::get_if<Inode>(&value.content); inode != nullptr && value.intent && !is_committed)
-    std::erase(inode->link_ids, value.intent->id);
+    inode->EraseLinkId(value.intent->id);
   value.intent.reset();
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "client/operations.h"
+#include "client/projects/quota.h"
 #include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
@@ -55,14 +56,18 @@ Task<Result<>> HandleLseek(Request& request, fuse_ino_t node_id, off_t offset, i
   co_return {};
 }
 
-Task<Result<>> HandleStatfs(Request& request, fuse_ino_t /*node_id*/) {
+Task<Result<>> HandleStatfs(Request& request, fuse_ino_t node_id) {
   constexpr uint64_t kBlockBytes = 4096;
-  CO_ASSIGN_OR_RETURN(const Capacity capacity, co_await GetCapacity(request.session));
+  CO_ASSIGN_OR_RETURN(const Capacity capacity,
+                      co_await GetCapacityAt(request.session, request.GetFileId(node_id)));
   const struct statvfs status = {.f_bsize = kBlockBytes,
                                  .f_frsize = kBlockBytes,
                                  .f_blocks = capacity.total_bytes / kBlockBytes,
                                  .f_bfree = capacity.free_bytes / kBlockBytes,
                                  .f_bavail = capacity.free_bytes / kBlockBytes,
+                                 .f_files = capacity.total_file_count,
+                                 .f_ffree = capacity.free_file_count,
+                                 .f_favail = capacity.free_file_count,
                                  .f_namemax = kMaxNameBytes};
   fuse_reply_statfs(request.handle, &status);
   co_return {};

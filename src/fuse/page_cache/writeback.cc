@@ -154,7 +154,7 @@ Task<Result<>> SavePagesOnce(Adapter& adapter, NodeId node_id, WriterState& writ
 Task<bool> IsUnreachable(Adapter& adapter, NodeId node_id) {
   if (adapter.nodes.GetState(node_id).handle_count > 0) co_return false;
   const Result<InodePointer> inode = co_await ReadInode(adapter.session, adapter.nodes.GetFileId(node_id));
-  co_return inode && (*inode)->link_ids.empty();
+  co_return inode && (*inode)->CountNames() == 0;
 }
 
 // Belongs to no caller, so no signal ends it.
@@ -170,8 +170,9 @@ Task<> SavePages(Adapter& adapter, NodeId node_id, std::shared_ptr<WriterState> 
     ++writers->finished_save_count;
     adapter.node_progress.NotifyAll();
     if (writers->save_result) continue;
-    if (is_last_attempt ||
-        (HasErrorCode(writers->save_result, ENOSPC) && co_await IsUnreachable(adapter, node_id))) {
+    const bool lacks_space =
+        HasErrorCode(writers->save_result, ENOSPC) || HasErrorCode(writers->save_result, EDQUOT);
+    if (is_last_attempt || (lacks_space && co_await IsUnreachable(adapter, node_id))) {
       RecordDiscardedPages(adapter, node_id, *writers, writers->save_result.error());
       writers->unsaved_pages.clear();
     } else {

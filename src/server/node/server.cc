@@ -113,6 +113,7 @@ Task<> Server::RunHealers() {
   tasks_.Spawn(ResolveAnnouncedUnlinks(heal_context_));
   tasks_.Spawn(summary_publisher_.Run());
   tasks_.Spawn(slot_mover_.Run());
+  tasks_.Spawn(project_keeper_.Run());
   tasks_.Spawn(blob_auditor_.Run());
   tasks_.Spawn(blob_auditor_.PrioritizeSingleCopies());
   co_await replica_.scheduler.SwitchPriority(TaskPriority::kCleanup);

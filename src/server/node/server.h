@@ -10,6 +10,7 @@
 #include "server/heal/blobs/blob_window_server.h"
 #include "server/heal/maintenance/lock_evictor.h"
 #include "server/heal/maintenance/open_orphans.h"
+#include "server/heal/maintenance/project_keeper.h"
 #include "server/heal/maintenance/summary_monitor.h"
 #include "server/heal/maintenance/summary_publisher.h"
 #include "server/heal/maintenance/summary_writer.h"
@@ -172,6 +173,7 @@ class Server {
   SummaryMonitor summary_monitor_{heal_context_};
   UsageCounter usage_counter_{heal_context_, digests_};
   SlotMover slot_mover_{heal_context_};
+  ProjectKeeper project_keeper_{heal_context_, peer_monitor_};
   ReachabilityTable reachability_{replica_.scheduler, replica_.timing, rpc_server_, channels_};
   AbandonedAddresses abandoned_addresses_{replica_.store};
   RequestQueue request_queue_;

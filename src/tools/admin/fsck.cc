@@ -13,6 +13,7 @@
 #include "tools/admin/fsck_gates.h"
 #include "tools/admin/fsck_lost_data.h"
 #include "tools/admin/fsck_namespace.h"
+#include "tools/admin/fsck_usage.h"
 #include "tools/admin/referenced_blobs.h"
 #include "tools/admin/server_statuses.h"
 #include "tools/admin/slot_coverage.h"
@@ -58,6 +59,7 @@ class Pass {
     }
     namespace_.ReportProblems(findings_);
     gates_.ReportProblems(findings_);
+    CO_RETURN_IF_ERROR(co_await usage_.ReportProblems(session_, findings_));
     co_return namespace_.TakeBalance();
   }
 
@@ -154,6 +156,7 @@ class Pass {
     }
     if (!value) co_return;
     namespace_.AddRecord(key, newest.version, *value);
+    usage_.AddRecord(session_.cluster.GetSetIndexOfKey(key), key, newest.version, *value);
     CountValue(newest.version, *value);
     if (const char* leftover = FindLeftover(key, *value))
       report(fmt::format("{} was never cleaned up", leftover));
@@ -244,6 +247,7 @@ class Pass {
   NamespaceChecker namespace_;
   SlotCoverage coverage_{session_.cluster};
   GateChecker gates_{session_.cluster.map};
+  UsageChecker usage_;
 };
 
 }  // namespace

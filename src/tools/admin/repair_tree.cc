@@ -58,7 +58,7 @@ class TreeWalk {
         CO_RETURN_IF_ERROR(co_await summaries_.CheckDirectory(directory));
         coverage_.AddVisitedName(directory.entry_key, directory.link);
       }
-      for (DirectoryCursor cursor;;) {
+      for (DirectoryCursor cursor{.lists_registry = true};;) {
         CO_ASSIGN_OR_RETURN(const auto entries,
                             co_await ReadDirectory(session_, directory.link.file_id, cursor));
         if (entries.empty()) break;

@@ -248,10 +248,12 @@ class UnnamedFileRepair {
       CO_RETURN_IF_ERROR(co_await AddName({file_id, lost_ids.back(), inode->mode & S_IFMT}));
       lost_ids.pop_back();
     }
-    if (lost_ids.empty()) co_return {};
+    if (lost_ids.empty() && inode->trash_link_ids.empty()) co_return {};
     co_return co_await session_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
       if (proposal.GetValue().FindInode() == nullptr) return {};
-      for (const OperationId id : lost_ids) std::erase(proposal.Modify().GetOrCreate<Inode>().link_ids, id);
+      auto& changed = proposal.Modify().GetOrCreate<Inode>();
+      for (const OperationId id : lost_ids) changed.EraseLinkId(id);
+      if (!has_name) changed.trash_link_ids.clear();
       return {};
     });
   }

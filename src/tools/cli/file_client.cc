@@ -30,9 +30,9 @@ Task<> ShowProgress(const FileClient& client) {
   }
 }
 
-Result<> RunFileAction(const std::filesystem::path& config_path,
+Result<> RunFileAction(const std::filesystem::path& config_path, Role role,
                        const std::function<Task<Result<>>(FileClient&)>& action) {
-  ASSIGN_OR_RETURN(const auto connection, CommandClient::Connect(config_path, Role::kClient));
+  ASSIGN_OR_RETURN(const auto connection, CommandClient::Connect(config_path, role));
   WorkerPool workers(connection->loop, kWorkerCount);
   FileClient client{connection->session, workers, {geteuid(), getegid(), [](uint32_t group_id) {
                                                      return group_member(group_id) != 0;
@@ -47,11 +47,12 @@ Result<> RunFileAction(const std::filesystem::path& config_path,
 
 }  // namespace
 
-void SetFileAction(CLI::App& command, std::function<Task<Result<>>(FileClient&)> action) {
+void SetFileAction(CLI::App& command, std::function<Task<Result<>>(FileClient&)> action, Role role) {
   const auto config_path = std::make_shared<std::filesystem::path>();
   AddConfigOption(command, *config_path);
-  SetAction(command,
-            [config_path, action = std::move(action)] { return RunFileAction(*config_path, action); });
+  SetAction(command, [config_path, role, action = std::move(action)] {
+    return RunFileAction(*config_path, role, action);
+  });
 }
 
 Error AddPath(const std::filesystem::path& path, const Error& error) {

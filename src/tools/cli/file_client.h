@@ -39,8 +39,9 @@ struct FileClient {
   uint64_t total_bytes = 0;  // 0 if unknown.
 };
 
-// Adds the --config option, and runs `action` with the client key.
-void SetFileAction(CLI::App& command, std::function<Task<Result<>>(FileClient&)> action);
+// Adds the --config option, and runs `action` with the key of `role`.
+void SetFileAction(CLI::App& command, std::function<Task<Result<>>(FileClient&)> action,
+                   Role role = Role::kClient);
 
 // Puts the path in front of the error's message.
 Error AddPath(const std::filesystem::path& path, const Error& error);

@@ -1,0 +1,34 @@
+// Keeps each file in the project of its directory, through renames and links. The project id in an inode is
+// its *label*.
+#pragma once
+
+#include "client/inodes.h"
+#include "client/projects/project_cache.h"
+
+namespace mendfs {
+
+// A directory as a call has read it.
+struct LabeledDirectory {
+  FileId directory_id = 0;
+  FileId project_id = 0;
+};
+
+// Returns the nearest project root among the directory and its ancestors, or 0. That differs from the label
+// while a project is being created or removed.
+Task<Result<FileId>> FindEnclosingProject(Session& session, FileId directory_id);
+
+// Does nothing if the inode has that label.
+void SetLabel(Session& session, Proposal& proposal, FileId project_id);
+
+// Returns the label of the renamed file at its destination. Fails with EXDEV if it would leave its project.
+Task<Result<FileId>> CheckRenameWithinProject(Session& session, LabeledDirectory source,
+                                              LabeledDirectory destination, Link link);
+// Fails with EXDEV if a file with the first label may not have a name in a directory with the second.
+Task<Result<>> CheckLinkWithinProject(Session& session, FileId file_project_id, FileId directory_project_id);
+
+// Follows the commit of a name for `link`, by a call that has read both directories after `start_time`. The
+// walk of a new project may have missed a slow call, whose file is therefore labeled in the background.
+void CheckLabelIfSlow(Session& session, TimePoint start_time, LabeledDirectory source,
+                      LabeledDirectory destination, const Link& link);
+
+}  // namespace mendfs

@@ -1,0 +1,25 @@
+// The hidden directory that lists all projects. See kRegistryName.
+#pragma once
+
+#include <vector>
+
+#include "client/operations.h"
+
+namespace mendfs {
+
+// Its root may have been deleted, or may no longer be a project.
+struct RegisteredProject {
+  FileId project_id = 0;
+  FileId trash_directory_id = 0;
+};
+
+// Root, with access to the registry.
+const Credentials& GetRegistryCredentials();
+
+// Returns the id of the project's trash directory, which it creates if necessary.
+Task<Result<FileId>> RegisterProject(Session& session, FileId project_id);
+// Fails with ENOTEMPTY unless the project's trash is empty.
+Task<Result<>> UnregisterProject(Session& session, FileId project_id);
+Task<Result<std::vector<RegisteredProject>>> ListRegisteredProjects(Session& session);
+
+}  // namespace mendfs

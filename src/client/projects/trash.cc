@@ -1,0 +1,153 @@
+#include "client/projects/trash.h"
+
+#include "base/test_hooks.h"
+#include "client/directory/directory_summary.h"
+#include "client/operations/link.h"
+#include "client/projects/project_cache.h"
+#include "client/projects/registry.h"
+#include "client/transaction/settle.h"
+#include "rpc/retry.h"
+
+namespace mendfs {
+namespace {
+
+// Enough to meet most shards of a trash directory.
+constexpr int kTrashNameCandidateCount = 64;
+constexpr size_t kMaxKeptLinkCount = 4096;
+constexpr size_t kMaxHostNameBytes = 255;
+
+bool KeepsRemoval(const ProjectSettings& settings, bool is_replacement) {
+  return settings.trash_seconds != 0 && (!is_replacement || settings.keeps_replaced_files);
+}
+
+// Each shard lists its names by age. The shard is on the file's set if possible, and otherwise on one that
+// works.
+Location ChooseTrashLocation(Session& session, FileId trash_directory_id, const Removal& removal) {
+  const ReplicaSet& file_set = session.cluster.GetSetOfKey(MakeInodeKey(removal.file_id));
+  const std::string prefix = fmt::format("{:016x}-{:x}-", removal.clock, session.proposer.GetId());
+  std::optional<std::string> usable_name;
+  for (int index = 0; index < kTrashNameCandidateCount; ++index) {
+    std::string name = prefix + std::to_string(index);
+    ReplicaSet& set = session.cluster.GetSetOfKey(MakeEntryKey(trash_directory_id, name));
+    if (!set.HasQuorum() || !set.HasSpace(SpaceNeed::kNewName)) continue;
+    if (&set == &file_set) return {trash_directory_id, std::move(name)};
+    if (!usable_name) usable_name = std::move(name);
+  }
+  return {trash_directory_id, usable_name.value_or(prefix + "0")};
+}
+
+Attributes GetDirectoryAttributes(Session& session, FileId directory_id, const Inode& directory) {
+  Attributes attributes = MakeAttributes(directory_id, directory);
+  ApplyDirectorySummary(session, directory, attributes);
+  return attributes;
+}
+
+Removal MakeRemoval(Session& session, const Credentials& credentials, const PendingRemoval& pending,
+                    const ProjectSettings& settings) {
+  const FileId directory_id = GetFileId(pending.entry_key);
+  return {.directory_id = directory_id,
+          .name = std::string(GetName(pending.entry_key)),
+          .file_id = pending.link.file_id,
+          .link_id = pending.link.id,
+          .clock = session.cluster.clock.Tick(),
+          .time = session.scheduler.GetWallTime(),
+          .user_id = credentials.user_id,
+          .host_name = session.cluster.network.program.host_name.substr(0, kMaxHostNameBytes),
+          .is_replacement = pending.is_replacement,
+          .trash_seconds = settings.trash_seconds,
+          .directory_modification_time =
+              GetDirectoryAttributes(session, directory_id, *pending.directory).modification_time};
+}
+
+Task<Result<ProjectSettings>> LoadSettings(Session& session, FileId project_id) {
+  if (project_id == 0) co_return ProjectSettings{};
+  CO_ASSIGN_OR_RETURN(const CachedProject* const project, co_await LoadProject(session, project_id));
+  co_return project->settings;
+}
+
+// The record of a replaced directory is kept too, because the files that were removed from it need its path.
+Task<Result<>> KeepDirectory(Session& session, const Credentials& credentials,
+                             const PendingRemoval& pending) {
+  const FileId directory_id = pending.link.file_id;
+  CO_ASSIGN_OR_RETURN(ProjectSettings settings,
+                      co_await LoadSettings(session, pending.directory->project_id));
+  // Only the inode tells whether the directory is the root of a project.
+  if (settings.trash_seconds == 0 && !session.cluster.GetSetOfKey(MakeInodeKey(directory_id)).HasQuorum())
+    co_return {};
+  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await ReadInode(session, directory_id));
+  if (const auto own = DecodeProjectSettings(directory->project_settings); own && own->trash_seconds != 0)
+    settings = *own;
+  if (settings.trash_seconds == 0) co_return {};
+  Inode kept = *directory;
+  kept.modification_time = GetDirectoryAttributes(session, directory_id, kept).modification_time;
+  kept.summary.reset();
+  kept.overridden_shards.clear();
+  kept.lock_holders.clear();
+  Removal removal = MakeRemoval(session, credentials, pending, settings);
+  removal.removed_directory = Encode(Value{std::move(kept)});
+  const NewFile record{
+      .mode = S_IFREG, .max_space_need = SpaceNeed::kNewName, .removal = EncodeRemoval(removal)};
+  const Location location = ChooseTrashLocation(session, settings.trash_directory_id, removal);
+  CO_RETURN_IF_ERROR(co_await Create(session, GetRegistryCredentials(), location, record));
+  co_return {};
+}
+
+// An inode has one intent, and a caller that has a lock on the file has placed its own. Returns true if it
+// has fenced that one, which makes the caller repeat the removal.
+Task<Result<bool>> FenceOwnLockIntent(Session& session, const Credentials& credentials, FileId file_id) {
+  if (!credentials.lock_intent_clock) co_return false;
+  const Key key = MakeInodeKey(file_id);
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session.reader.Read(key));
+  const std::optional<Intent>& intent = snapshot->value.intent;
+  if (!intent || intent->id != OperationId{*credentials.lock_intent_clock, session.proposer.GetId()})
+    co_return false;
+  CO_RETURN_IF_ERROR(co_await ResolveIntent(session, key, *intent, FencePolicy::kFenceAtOnce));
+  co_return true;
+}
+
+Task<Result<>> KeepFile(Session& session, const Credentials& credentials, const PendingRemoval& pending) {
+  CO_ASSIGN_OR_RETURN(const ProjectSettings settings,
+                      co_await LoadSettings(session, pending.directory->project_id));
+  if (!KeepsRemoval(settings, pending.is_replacement)) co_return {};
+  absl::flat_hash_set<std::string>& kept_links = session.projects->kept_links;
+  std::string kept_link = pending.entry_key + Encode(pending.link.id);
+  if (kept_links.erase(kept_link) > 0) co_return {};
+  CO_ASSIGN_OR_RETURN(const bool is_repeated,
+                      co_await FenceOwnLockIntent(session, credentials, pending.link.file_id));
+  const Removal removal = MakeRemoval(session, credentials, pending, settings);
+  const Location location = ChooseTrashLocation(session, settings.trash_directory_id, removal);
+  // The permissions of a trash directory never change, so its inode need not be read.
+  const LinkRequest request{.file_id = pending.link.file_id,
+                            .entry_key = MakeEntryKey(location.directory_id, location.name),
+                            .directory = std::make_shared<Inode>(Inode{.mode = S_IFDIR | S_IRWXU}),
+                            .removal = EncodeRemoval(removal)};
+  const Result<> result = co_await LinkFile(session, GetRegistryCredentials(), request);
+  if (is_repeated && (result || HasErrorCode(result, ENOSPC) || HasErrorCode(result, EMLINK))) {
+    if (kept_links.size() >= kMaxKeptLinkCount) kept_links.clear();
+    kept_links.insert(std::move(kept_link));
+  }
+  co_return result;
+}
+
+}  // namespace
+
+bool MayNeedTrash(Session& session, const Inode& directory, bool is_replacement) {
+  if (directory.project_id == 0) return false;
+  const CachedProject* project = FindCurrentProject(session, directory.project_id);
+  return project == nullptr || KeepsRemoval(project->settings, is_replacement);
+}
+
+Task<Result<>> AddToTrash(Session& session, const Credentials& credentials, PendingRemoval pending) {
+  const Result<> result = co_await (pending.link.IsDirectory() ? KeepDirectory(session, credentials, pending)
+                                                               : KeepFile(session, credentials, pending));
+  if (HasErrorCode(result, ENOSPC)) CountBranch("trash gives way to a full set");
+  // With ESTALE, another client has removed the name. With EMLINK, the file has other links.
+  if (HasErrorCode(result, ENOSPC) || HasErrorCode(result, ESTALE) || HasErrorCode(result, EMLINK))
+    co_return {};
+  if (HasErrorCode(result, ENOENT))
+    co_return MakeError(EROFS,
+                        "the trash directory of the project is lost; run `mendfs project set` on its root");
+  co_return MarkNotApplied(result);
+}
+
+}  // namespace mendfs
