@@ -28,7 +28,8 @@ class StateBatchTest : public ::testing::Test, public SimulatedStore {
     return {host,
             *store,
             {.history_lifetime = 0s},
-            Identity(host, *store, {}, {.is_learner = false, .member_id = 0}, "s0:1", [](const Error&) {})};
+            Identity(host, *store, {}, {.set_count = 1, .is_learner = false, .member_id = 0}, "s0:1",
+                     [](const Error&) {})};
   }
 
   void SetUp() override {

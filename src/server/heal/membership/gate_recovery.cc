@@ -122,6 +122,8 @@ class GateRecovery {
     CO_RETURN_IF_ERROR(co_await RewriteGate(own_index_, slot, [&](SlotGate& gate) {
       if (HasMissedDeparture(gate, location)) {
         CountBranch("recovered set closes a slot that has left it");
+        // Without a seal, the release would take the rows for those of a cancelled import.
+        if (!gate.IsForeign()) gate.seal_id |= 1U;
         gate.state = GateState::kMoved;
         gate.move_id = location.move_id;
         gate.other_set_index = location.set_index;
@@ -157,6 +159,8 @@ class GateRecovery {
                                 : SlotGate::MakeInitial(slot, set_index, cluster_.map.GetInitialSetCount());
       if (const std::optional<SlotLocation> known = gate.FindLocation(slot, set_index))
         cluster_.MergeSlotLocation(*known);
+      if (gate.state == GateState::kCommitted && gate.move_id == location.move_id)
+        co_return MakeError(EAGAIN, "set {} has not finished the move of slot {}", set_index, slot);
       if (HoldsRecords(gate, location)) owner_index = set_index;
     }
     // A move that was still opening this set has done so before its source's gate became kMoved.
