@@ -95,7 +95,8 @@ class SlotGateTest : public testing::Test, public SimulatedStore {
 
   TrackerId StartTracker() { return HandleStartTracker(GetReplica(), {kSlot, kMoveId}).value(); }
   PollTrackerReply Poll(TrackerId tracker_id, uint64_t sequence = 0) {
-    return Run(HandlePollTracker(GetReplica(), {kSlot, tracker_id, sequence, kSealId})).value();
+    return Run(HandlePollTracker(GetReplica(), process->page_leases, {kSlot, tracker_id, sequence, kSealId}))
+        .value();
   }
 
   DisabledRule hooks;
@@ -232,6 +233,31 @@ TEST_P(SlotGateRuleTest, WitnessHasNoLeaseOfAnyKind) {
   }
 }
 
+TEST_P(SlotGateRuleTest, PageFaultGetsALeaseAfterTheDeadlineAndTheWitnessWaitsForItsEnd) {
+  const bool has_rule = SelectRule(SafetyRule::kWitnessHasNoLease);
+  CreateLeasableFile();
+  const TrackerId tracker_id = StartTracker();
+  ASSERT_TRUE(HandleSetLeaseDeadline(GetReplica(), {kSlot, kMoveId, 0, Duration(2s).count()}));
+  const auto grant_page_lease = [&] {
+    return Duration(Run(process->page_leases.GrantLeases({.keys = {file_key}}, kHolder))[0].nanoseconds);
+  };
+  EXPECT_EQ(grant_page_lease(), 300ms);
+  EXPECT_EQ(grant_page_lease(), 0s);
+  LearnGate(kSealed);
+  bool is_released = false;
+  const auto release_later = [&]() -> Task<> {
+    co_await host.Sleep(20ms);
+    process->page_leases.Release(file_key, kHolder);
+    is_released = true;
+  };
+  TaskScope tasks;
+  tasks.Spawn(release_later());
+  const TimePoint start_time = host.GetTime();
+  EXPECT_TRUE(Poll(tracker_id).is_witness);
+  EXPECT_EQ(is_released, has_rule);
+  EXPECT_LT(host.GetTime() - start_time, 30ms);
+}
+
 TEST_P(SlotGateRuleTest, RestartedReplicaIsNoWitness) {
   const bool has_rule = SelectRule(SafetyRule::kWitnessHasTracker);
   const TrackerId tracker_id = StartTracker();
@@ -309,18 +335,18 @@ TEST_F(SlotGateTest, LeasesEndByTheDeadlineAndResumeAfterItsHold) {
   const auto grant_page_lease = [&] {
     return Duration(Run(process->page_leases.GrantLeases({.keys = {file_key}}, kHolder))[0].nanoseconds);
   };
-  EXPECT_EQ(set_deadline(300ms), 0s);
+  EXPECT_EQ(set_deadline(500ms), 0s);
   EXPECT_THAT(Duration(ReadKey(file_key).lease_nanoseconds),
-              testing::AllOf(testing::Gt(250ms), testing::Le(300ms)));
-  EXPECT_THAT(grant_page_lease(), testing::AllOf(testing::Gt(250ms), testing::Le(300ms)));
-  Sleep(270ms);
+              testing::AllOf(testing::Gt(450ms), testing::Le(500ms)));
+  EXPECT_THAT(grant_page_lease(), testing::AllOf(testing::Gt(450ms), testing::Le(500ms)));
+  Sleep(470ms);
+  EXPECT_LE(grant_page_lease(), 30ms);
   const AcceptRequest request{.key = MakeAllocatorKey(kSlot),
                               .record = {MakeVersion(), Encode(Value{Counter{1}})},
                               .requests_lease = true};
   EXPECT_FALSE(Run(process->acceptor.Accept(request, Role::kClient, kHolder)).value().is_leased);
   Sleep(30ms);
   EXPECT_EQ(ReadKey(file_key).lease_nanoseconds, 0);
-  EXPECT_EQ(grant_page_lease(), 0s);
   Sleep(2s);
   EXPECT_EQ(Duration(ReadKey(file_key).lease_nanoseconds), 1s);
   // A shorter grant leaves the holder's earlier lease as it is.

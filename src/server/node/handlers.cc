@@ -462,7 +462,7 @@ Task<Outcome<TrackerId>> Server::Handle(const Caller& /*caller*/, const StartTra
 }
 
 Task<Outcome<PollTrackerReply>> Server::Handle(const Caller& /*caller*/, const PollTrackerRequest& request) {
-  return HandlePollTracker(replica_, request);
+  return HandlePollTracker(replica_, page_leases_, request);
 }
 
 Task<Outcome<int64_t>> Server::Handle(const Caller& /*caller*/, const SetLeaseDeadlineRequest& request) {

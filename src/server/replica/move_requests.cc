@@ -39,7 +39,10 @@ Outcome<TrackerId> HandleStartTracker(Replica& replica, const StartTrackerReques
   return replica.trackers.Start(request.slot, request.move_id);
 }
 
-Task<Outcome<PollTrackerReply>> HandlePollTracker(Replica& replica, const PollTrackerRequest& request) {
+Task<Outcome<PollTrackerReply>> HandlePollTracker(Replica& replica, PageLeaseTable& page_leases,
+                                                  const PollTrackerRequest& request) {
+  if (request.seal_id && IsEnabled(SafetyRule::kWitnessHasNoLease))
+    co_await page_leases.RecallLateLeases(request.slot);
   PollTrackerReply reply = replica.trackers.Poll(request);
   reply.is_witness = request.seal_id && reply.has_tracker && reply.remaining_count == 0 &&
                      IsWitness(replica, request.slot, *request.seal_id);

@@ -1,6 +1,7 @@
 // The replica's side of the requests in protocol/slot_messages.h. Each requires a voting replica.
 #pragma once
 
+#include "server/replica/page_lease_table.h"
 #include "server/replica/replica.h"
 
 namespace mendfs {
@@ -9,7 +10,8 @@ namespace mendfs {
 void EndOutdatedMove(Replica& replica, Slot slot);
 
 Outcome<TrackerId> HandleStartTracker(Replica& replica, const StartTrackerRequest& request);
-Task<Outcome<PollTrackerReply>> HandlePollTracker(Replica& replica, const PollTrackerRequest& request);
+Task<Outcome<PollTrackerReply>> HandlePollTracker(Replica& replica, PageLeaseTable& page_leases,
+                                                  const PollTrackerRequest& request);
 Outcome<int64_t> HandleSetLeaseDeadline(Replica& replica, const SetLeaseDeadlineRequest& request);
 Task<Outcome<bool>> HandleImportSlotState(Replica& replica, const ImportSlotStateRequest& request);
 

@@ -1,6 +1,9 @@
 #include "server/replica/page_lease_table.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
+#include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "protocol/limits.h"
 
@@ -25,16 +28,46 @@ Task<PageLeaseRequest::Reply> PageLeaseTable::GrantLeases(const PageLeaseRequest
     PageLeaseGrant& grant = reply.emplace_back();
     if (replica_.lost_keys.Contains(key)) continue;
     const RowPins pins = co_await replica_.records.LoadRows(key, KeyAccess::kRead);
-    const Slot slot = GetSlot(key);
-    if (!replica_.gates.IsOwned(slot)) continue;
+    if (!replica_.gates.IsOwned(GetSlot(key))) continue;
     grant.version = GetContentVersion(LoadLeasedInode(replica_, key));
     grant.was_held = IsHeldBy(key, holder);
-    LeaseDeadlines& deadlines = replica_.lease_deadlines;
-    grant.nanoseconds =
-        Grant(key, holder, deadlines.LimitDuration(slot, replica_.timing.lease_duration)).count();
-    deadlines.RecordLease(slot, Duration(grant.nanoseconds));
+    grant.nanoseconds = GrantWithinDeadline(key, holder).count();
   }
   co_return reply;
+}
+
+// A page fault waits for a lease, and cannot use one that is about to end. So only renewals end by the
+// deadline, and the few holders that are reading pages at the seal get a recall.
+Duration PageLeaseTable::GrantWithinDeadline(const Key& key, HolderId holder) {
+  const Duration full_duration = replica_.timing.lease_duration;
+  const Duration min_duration = full_duration * 3 / 10;
+  const Duration max_duration = replica_.lease_deadlines.LimitDuration(GetSlot(key), full_duration);
+  if (max_duration < min_duration && !IsHeldBy(key, holder)) {
+    late_keys_.insert(key);
+    return Grant(key, holder, min_duration);
+  }
+  const Duration duration = Grant(key, holder, max_duration);
+  replica_.lease_deadlines.RecordLease(GetSlot(key), duration);
+  return duration;
+}
+
+Task<> PageLeaseTable::RecallLateLeases(Slot slot) {
+  while (replica_.gates.GetState(slot) == GateState::kSealed) {
+    const std::vector<Key> keys(late_keys_.lower_bound(MakeSlotPrefix(slot)),
+                                late_keys_.lower_bound(MakeSlotPrefix(slot + 1U)));
+    if (std::ranges::none_of(keys, [this](const Key& key) { return HasUnexpiredLeases(key); })) co_return;
+    CountBranch("seal recalls a page lease");
+    TaskGroup recalls(replica_.scheduler);
+    for (const Key& key : keys) {
+      if (HasUnexpiredLeases(key)) recalls.Spawn(Recall(key));
+    }
+    co_await recalls.WaitForAll();
+  }
+}
+
+void PageLeaseTable::EvictExpired(size_t max_visit_count) {
+  LeaseTable::EvictExpired(max_visit_count);
+  absl::erase_if(late_keys_, [this](const Key& key) { return !HasUnexpiredLeases(key); });
 }
 
 // A rewrite completes the change of any client.

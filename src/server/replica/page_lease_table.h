@@ -17,7 +17,6 @@ class PageLeaseTable : private LeaseTable {
       : LeaseTable(replica.scheduler, replica.timing.lease_duration, std::move(send_recall)),
         replica_(replica) {}
 
-  using LeaseTable::EvictExpired;
   using LeaseTable::Release;
   using LeaseTable::RepeatRecalls;
 
@@ -26,13 +25,18 @@ class PageLeaseTable : private LeaseTable {
   bool ConflictsWithAccept(const AcceptRequest& request, const Value& value);
   // Recalls the leases that conflict with the accept, and grants none until `other_recall` has returned too.
   Task<> RecallForAccept(const AcceptRequest& request, const Value& value, Task<> other_recall);
+  // Returns when no lease of the slot passes its deadline, or when its gate is no longer sealed.
+  Task<> RecallLateLeases(Slot slot);
+  void EvictExpired(size_t max_visit_count);
 
  private:
+  Duration GrantWithinDeadline(const Key& key, HolderId holder);
   // Returns the holder whose own change the accept is, or kNoHolder.
   HolderId FindChangingHolder(const AcceptRequest& request, const Value& value);
 
   Replica& replica_;
-  ExpiringMap<HolderId> holders_;  // By encoded client id.
+  ExpiringMap<HolderId> holders_;   // By encoded client id.
+  absl::btree_set<Key> late_keys_;  // They may have a lease that LeaseDeadlines does not know.
 };
 
 }  // namespace mendfs
