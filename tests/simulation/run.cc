@@ -54,6 +54,7 @@ class Run final : public TestHooks {
     }
     min_stream_bytes = scenario_.min_stream_bytes;
     min_garbage_bytes = scenario_.min_garbage_bytes;
+    max_import_bytes = scenario_.max_import_bytes;
     test_hooks = this;
   }
 

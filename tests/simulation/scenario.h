@@ -80,6 +80,7 @@ struct Scenario {
   size_t max_window_bytes = SIZE_MAX;
   size_t min_stream_bytes = SIZE_MAX;
   size_t min_garbage_bytes = SIZE_MAX;
+  size_t max_import_bytes = SIZE_MAX;
 };
 
 Scenario DrawScenario(Random& random, std::optional<FaultLevel> fault_level, bool moves_slots = false);
