@@ -197,7 +197,9 @@ Task<> FaultInjector::InjectFault(const FaultType& type, size_t server_index) {
   const uint64_t damage_count = set.damage_count;
   const std::optional<Duration> silence = GetSilenceAfter(type.inject);
   const size_t period_index = silence ? workload_.GetSilences().BeginPeriod() : 0;
+  if (moves_ != nullptr) ++moves_->active_fault_counts[server_index];
   co_await (this->*type.inject)(server_index);
+  if (moves_ != nullptr) --moves_->active_fault_counts[server_index];
   if (silence) workload_.GetSilences().EndPeriod(period_index, *silence);
   if (type.damage != DiskDamage::kNone) set.is_being_damaged = false;
   simulation_.Trace("FAULT ends: {} (s{})", type.name, server_index);

@@ -98,7 +98,7 @@ class LockRun final : public TestHooks {
     if (moves_) faults.Spawn(moves_->Run(workload, recorder.GetHistory(), GetSlot(MakeInodeKey(file_id_))));
     faults.Spawn(injector.Run());
     co_await InjectClientFaults();
-    CO_RETURN_IF_ERROR(co_await faults.Join());
+    co_await faults.WaitUntilBelow(1);
     if (moves_) CO_RETURN_IF_ERROR(co_await WaitForMoves(session));
     CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
     co_await administrator_.host.Sleep(2 * scenario_.cluster.timing.GetSilenceLimit() +

@@ -3,10 +3,12 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <span>
 
 #include "base/test_hooks.h"
 #include "client/layout/layout_register.h"
 #include "simulation/slot_moves.h"
+#include "tools/admin/remove_set.h"
 
 namespace mendfs {
 namespace {
@@ -33,7 +35,8 @@ void AppendSlots(const RecordedOperation& operation, Random& random, std::vector
 
 MoveWorkload::MoveWorkload(Simulation& simulation, SimulatedCluster& cluster, SimulatedClient& administrator,
                            const Scenario& scenario)
-    : simulation_(simulation),
+    : active_fault_counts(cluster.servers.size()),
+      simulation_(simulation),
       random_(simulation.GetRandom()),
       cluster_(cluster),
       administrator_(administrator),
@@ -90,7 +93,7 @@ bool MoveWorkload::IsServerInUse(size_t server_index) const {
   const size_t initial_count = cluster_.GetInitialMap().GetServerCount();
   if (server_index < initial_count) return true;
   const size_t set_index = scenario_.cluster.set_count + (server_index - initial_count) / kReplicaCount;
-  return set_index < set_count_ && !administrator_.GetSession().cluster.map.IsSetRemoved(set_index);
+  return set_index < set_count_ && set_index != removed_set_index_;
 }
 
 Task<> MoveWorkload::WaitForTurn() {
@@ -155,9 +158,8 @@ Task<> MoveWorkload::RunRound(std::optional<Slot> busy_slot) {
 }
 
 // The planner would also balance the other sets, which moves thousands of empty slots.
-Task<Result<>> MoveWorkload::DrainAddedSet() {
+Task<> MoveWorkload::DrainSet(size_t set_index) {
   Session& session = administrator_.GetSession();
-  const size_t set_index = set_count_ - 1;
   simulation_.Trace("DRAIN set {}", set_index);
   const auto drain = [&](Layout& layout) -> Result<> {
     const ClusterMap& map = session.cluster.map;
@@ -170,25 +172,43 @@ Task<Result<>> MoveWorkload::DrainAddedSet() {
   while (!co_await ChangeLayout(session, drain))
     co_await session.scheduler.Sleep(session.cluster.timing.round_timeout);
   CountBranch("set drained");
-  co_return {};
 }
 
-Task<Result<>> MoveWorkload::Run(Workload& workload, const History& history, std::optional<Slot> busy_slot) {
+// Idle clients then know only a set that is switched off as the owner of some slots.
+Task<> MoveWorkload::RemoveDrainedSet(size_t set_index) {
+  Session& session = administrator_.GetSession();
+  const ClusterMap& map = session.cluster.map;
+  const auto counts = std::span(active_fault_counts)
+                          .subspan(map.GetInitialServerIndex(set_index * kReplicaCount), kReplicaCount);
+  removed_set_index_ = set_index;
+  while (!map.IsSetRemoved(set_index)) {
+    if (simulation_.GetTrueTime() > kMaxInjectionTime / 2) co_return;
+    co_await administrator_.host.Sleep(scenario_.cluster.timing.round_timeout);
+    if (std::ranges::max(counts) == 0) std::ignore = co_await RemoveSet(session, set_index);
+  }
+  CountBranch("set removed");
+  for (const size_t server_index : map.removed_server_indexes)
+    cluster_.servers[server_index].Crash(random_.DrawOneOf({CrashType::kProcess, CrashType::kPowerLoss}));
+}
+
+Task<> MoveWorkload::Run(Workload& workload, const History& history, std::optional<Slot> busy_slot) {
+  const MoveOptions& options = scenario_.moves;
   workload_ = &workload;
   history_ = &history;
-  if (scenario_.moves.paces_workload) workload.wait_for_turn = [this] { return WaitForTurn(); };
+  if (options.paces_workload) workload.wait_for_turn = [this] { return WaitForTurn(); };
   AllowOperations();
   while (IsRunning() && history.size() < allowed_operation_count_) co_await administrator_.host.Sleep(2ms);
-  // The first round runs in any case, so that each run moves a slot.
-  for (size_t count = 0;
-       count == 0 || (IsRunning() && (count < scenario_.moves.round_count ||
-                                      !scenario_.moves.paces_workload || repeated_round_count_ > 0));
-       ++count)
+  const size_t max_round_count = options.paces_workload ? options.round_count : 3 * options.round_count;
+  size_t round_count = 0;
+  do {
     co_await RunRound(busy_slot);
+  } while (IsRunning() && ++round_count < max_round_count + repeated_round_count_);
+  if (set_count_ > scenario_.cluster.set_count && random_.DrawChance(0.4)) {
+    co_await DrainSet(set_count_ - 1);
+    if (random_.DrawChance(0.7)) co_await RemoveDrainedSet(set_count_ - 1);
+  }
   allowed_operation_count_ = SIZE_MAX;
   operations_allowed_.NotifyAll();
-  if (set_count_ > scenario_.cluster.set_count && random_.DrawChance(0.3)) co_return co_await DrainAddedSet();
-  co_return {};
 }
 
 }  // namespace mendfs

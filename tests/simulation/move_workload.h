@@ -27,7 +27,7 @@ class MoveWorkload {
   // Must receive each branch of the run.
   void ObserveBranch(std::string_view name);
   // Returns after the last change of the layout. Most rounds move `busy_slot`, if there is one.
-  Task<Result<>> Run(Workload& workload, const History& history, std::optional<Slot> busy_slot = {});
+  Task<> Run(Workload& workload, const History& history, std::optional<Slot> busy_slot = {});
 
   // Returns false at the timeout, or if the workload has finished.
   Task<bool> WaitForStep(std::string_view step, Duration timeout);
@@ -38,13 +38,17 @@ class MoveWorkload {
   // No fault may hit any other server, because no check would wait for its recovery.
   bool IsServerInUse(size_t server_index) const;
 
+  // By server index. A set is not removed while a fault waits for one of its servers.
+  std::vector<size_t> active_fault_counts;
+
  private:
   Task<> RunRound(std::optional<Slot> busy_slot);
   Task<> WaitForTurn();
   void AllowOperations();
   std::vector<Slot> DrawSlots();
   Task<> AddSet();
-  Task<Result<>> DrainAddedSet();
+  Task<> DrainSet(size_t set_index);
+  Task<> RemoveDrainedSet(size_t set_index);
   bool IsRunning() const;
 
   Simulation& simulation_;
@@ -56,7 +60,7 @@ class MoveWorkload {
   const Workload* workload_ = nullptr;
   const History* history_ = nullptr;
   size_t set_count_;
-  std::optional<size_t> drained_set_index_;
+  std::optional<size_t> removed_set_index_;
   std::vector<Slot> slots_;  // Of the latest round.
   size_t target_set_index_ = 0;
   size_t repeated_round_count_ = 0;  // The further rounds that keep `slots_`.

@@ -154,7 +154,7 @@ class Run final : public TestHooks {
 
     simulation_.Trace("FINAL CHECK");
     verdict = workload.GetAvailability();
-    if (verdict) verdict = co_await moves.Join();
+    co_await moves.WaitForAll();
     if (verdict) verdict = co_await online_check.Join();
     if (verdict) verdict = redundancy_;
     if (upgrade) co_await upgrade->WaitForFinalization();

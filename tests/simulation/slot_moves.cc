@@ -4,6 +4,7 @@
 
 #include "client/layout/layout_register.h"
 #include "register/set_registers.h"
+#include "tools/admin/rebalance_status.h"
 #include "tools/admin/set_changes.h"
 
 namespace mendfs {
@@ -118,11 +119,19 @@ Task<Result<>> WaitForMoves(Session& session) {
   // A release may wait for the open files of a killed client, and another move of the slot may follow it.
   const TimePoint deadline =
       session.scheduler.GetTime() + 3 * timing.GetSilenceLimit() + 10 * timing.operation_timeout;
+  const auto wait_for_rebalance = [&]() -> Task<> { MENDFS_CHECK(co_await WaitForRebalance(session)); };
+  TaskScope rebalance;
+  rebalance.Spawn(wait_for_rebalance());
+  while (!rebalance.IsEmpty() && session.scheduler.GetTime() < deadline)
+    co_await session.scheduler.Sleep(timing.digest_interval);
+  // The third replica of a set may get its gates later.
   while (true) {
     const Result<> result = co_await CheckAllReplicas(session, /*checks_records=*/false);
-    if (result) co_return {};
-    if (session.scheduler.GetTime() >= deadline)
-      co_return MakeError(EAGAIN, "a move did not end: {}", result.error().message);
+    if (result && rebalance.IsEmpty()) co_return {};
+    if (session.scheduler.GetTime() >= deadline) {
+      co_return MakeError(EAGAIN, "a move did not end: {}",
+                          result ? "only WaitForRebalance still waits" : result.error().message);
+    }
     co_await session.scheduler.Sleep(2 * timing.round_timeout);
   }
 }
