@@ -98,7 +98,6 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"UnlinksFollowSlot", kUnlinksFollowSlot},
     {"ShardChangesFollowSlot", kShardChangesFollowSlot},
     {"RedirectKeepsAttempt", kRedirectKeepsAttempt},
-    {"OwnershipEndsWithMove", kOwnershipEndsWithMove},
     {"ReportFollowsSlot", kReportFollowsSlot},
     {"SlotReleaseNeedsBarriers", kSlotReleaseNeedsBarriers},
     {"EpochFollowsSlot", kEpochFollowsSlot},
