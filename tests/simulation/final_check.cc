@@ -92,6 +92,7 @@ class TreeReader {
 
 Task<Result<>> CheckWorkTablesAreEmpty(Session& session) {
   for (const auto& [address, status, server_index, set_state] : co_await GetServerStatuses(session)) {
+    if (set_state == SetState::kRemoved) continue;
     if (!status) co_return MakeError(EAGAIN, "{} is unreachable: {}", address, FormatError(status.error()));
     uint64_t pending_count = 0;
     uint64_t byte_count = status->audit_bytes;
