@@ -22,20 +22,21 @@ constexpr const char* kStepHelp =
   execute:SECONDS       run one program, a copy of /bin/true
   publish:SECONDS:RATE  publish and unlink RATE frames a second in one of 64 shared directories (Zipf)
   scatter:SECONDS:RATE  the same, with each frame in another directory
+  job:SECONDS           publish --frames frames in a closed loop, however long that takes, and keep them
+  paced:SECONDS         the same in an open loop, spread over SECONDS
+  verify:SECONDS        read the frames that another task has published with the same --job and options
   idle:SECONDS
 Exit status: 0 no error, 1 a failed call or a wrong answer, 2 usage or setup error.)";
 
 Step ParseStep(const std::string& text) {
-  const std::map<std::string, StepType> types = {{"mkdir", StepType::kMkdir},
-                                                 {"assets", StepType::kAssets},
-                                                 {"list", StepType::kList},
-                                                 {"publish", StepType::kPublish},
-                                                 {"scatter", StepType::kScatter},
-                                                 {"idle", StepType::kIdle},
-                                                 {"create", StepType::kCreate},
-                                                 {"shared", StepType::kSharedLock},
-                                                 {"exclusive", StepType::kExclusiveLock},
-                                                 {"execute", StepType::kExecute}};
+  const std::map<std::string, StepType> types = {
+      {"mkdir", StepType::kMkdir},       {"assets", StepType::kAssets},
+      {"list", StepType::kList},         {"publish", StepType::kPublish},
+      {"scatter", StepType::kScatter},   {"job", StepType::kJob},
+      {"paced", StepType::kPacedJob},    {"verify", StepType::kVerifyJob},
+      {"idle", StepType::kIdle},         {"create", StepType::kCreate},
+      {"shared", StepType::kSharedLock}, {"exclusive", StepType::kExclusiveLock},
+      {"execute", StepType::kExecute}};
   const std::vector<std::string> fields = CLI::detail::split(text, ':');
   const auto parse_field = [&](size_t index, double& value) {
     return CLI::detail::lexical_cast(fields[index], value) && value > 0 && value <= 1e6;
@@ -69,7 +70,8 @@ void AddRunOptions(CLI::App& command, Options& options) {
   command.add_option("--verifiers", options.verifier_count,
                      "The last mount points only read frames back, and their requests are not counted");
   command
-      .add_option("--verify-fraction", options.verify_fraction, "Of the frames of publish and scatter steps")
+      .add_option("--verify-fraction", options.verify_fraction,
+                  "Of the frames of publish, scatter and verify steps")
       ->check(CLI::Range(0.0, 1.0));
   command.add_option("--frame-size", options.frame_size, "Bytes")
       ->transform(CLI::AsSizeValue(false))
@@ -77,6 +79,18 @@ void AddRunOptions(CLI::App& command, Options& options) {
   command.add_option("--write-size", options.write_size, "Bytes of each write call")
       ->transform(CLI::AsSizeValue(false))
       ->check(CLI::PositiveNumber);
+}
+
+void AddJobOptions(CLI::App& command, Options& options) {
+  command.add_option("--job", options.job_name, "Prefix of the names of a job's frames; default: --start-at");
+  command.add_option("--frames", options.frame_count, "Of each task in a job")->check(CLI::PositiveNumber);
+  command.add_option("--directories", options.directory_count, "That a job uses (Zipf)")
+      ->check(CLI::Range(size_t{1}, kDirectoryCount));
+  command.add_option("--racers", options.racer_count, "Tasks of a job that rename onto one name")
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option("--raced-fraction", options.raced_fraction, "Of a job's frames; all of them are verified")
+      ->check(CLI::Range(0.0, 1.0));
 }
 
 void CompleteRunOptions(Options& options) {
@@ -88,6 +102,7 @@ void CompleteRunOptions(Options& options) {
   if (options.start_unix_seconds == 0 && options.machine_count == 1) options.start_unix_seconds = now + 1;
   if (options.start_unix_seconds < now || options.start_unix_seconds > now + 3600)
     throw CLI::ValidationError("--start-at must be within the next hour, and is required with --count");
+  if (options.job_name.empty()) options.job_name = fmt::format("{:.3f}", options.start_unix_seconds);
 }
 
 Report RunTasks(const Options& options) {
@@ -97,7 +112,7 @@ Report RunTasks(const Options& options) {
                               options.frame_size, options.write_size),
       .machine_count = options.machine_count,
       .machine_indexes = {options.machine_index},
-      .task_count = options.mount_points.size() - options.verifier_count,
+      .task_count = options.GetTaskCount(),
       .steps = std::vector<StepResult>(options.steps.size())};
   for (const Step& step : options.steps) report.step_names.push_back(step.text);
   std::vector<std::future<std::vector<StepResult>>> tasks(report.task_count);
@@ -135,6 +150,7 @@ int RunCommand(int argc, char** argv) {
         ->check(CLI::Range(4, 64));
   }
   AddRunOptions(*run, options);
+  AddJobOptions(*run, options);
   run->callback([&] { CompleteRunOptions(options); });
   app.add_subcommand("merge", "Merge the output of all machines")
       ->add_option("FILE", report_paths)

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "shared_tree.h"
+
 namespace farm_load {
 
 enum class StepType : uint8_t {
@@ -18,6 +20,9 @@ enum class StepType : uint8_t {
   kExecute,
   kPublish,
   kScatter,
+  kJob,
+  kPacedJob,
+  kVerifyJob,
   kIdle
 };
 
@@ -29,6 +34,8 @@ struct Step {
 };
 
 struct Options {
+  size_t GetTaskCount() const { return mount_points.size() - verifier_count; }
+
   std::vector<std::string> mount_points;
   std::vector<Step> steps;
   double start_unix_seconds = 0;
@@ -39,6 +46,11 @@ struct Options {
   size_t depth = 6;
   size_t frame_size = 4096;
   size_t write_size = size_t{64} << 10U;
+  std::string job_name;
+  size_t frame_count = 100;
+  size_t directory_count = kDirectoryCount;
+  size_t racer_count = 4;
+  double raced_fraction = 0.05;
 };
 
 }  // namespace farm_load

@@ -9,7 +9,6 @@
 #include <sys/wait.h>
 #include <sys/xattr.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <array>
 #include <boost/asio/post.hpp>
@@ -20,7 +19,9 @@
 #include <thread>
 #include <utility>
 
+#include "frame_job.h"
 #include "frame_load/frame.h"
+#include "shared_tree.h"
 
 namespace farm_load {
 namespace {
@@ -30,8 +31,6 @@ using mendfs::bench::Clock;
 using mendfs::bench::Schedule;
 using mendfs::bench::Seconds;
 
-constexpr size_t kDirectoryCount = 64;
-constexpr size_t kSequenceCount = 4;
 constexpr size_t kAssetCount = 50;
 constexpr size_t kListedFrameCount = 200;
 constexpr size_t kInputFileSize = 4096;
@@ -51,18 +50,9 @@ struct RetainedFrame {
   std::shared_future<std::string> verification;
 };
 
-std::string MakeShotPath(size_t index, size_t depth) {
-  std::string path = fmt::format("shows/film/seq{}/shot{}", index % kSequenceCount, index);
-  for (size_t level = 5; level <= depth; ++level) path += fmt::format("/level{}", level);
-  return path;
-}
-
 std::string MakeAssetPath(std::string_view directory, size_t index) {
   return fmt::format("tools/{}/{}.py", directory, index);
 }
-
-// The path determines the content, so any machine can verify it.
-uint64_t ComputeFrameId(const std::string& path) { return XXH3_64bits(path.data(), path.size()); }
 
 std::string PublishFrame(const std::string& mount_point, const std::string& path, size_t frame_size,
                          size_t write_size) {
@@ -81,26 +71,26 @@ std::string FindContentError(const std::string& mount_point, const std::string& 
                                     {ComputeFrameId(path), 0, 1});
 }
 
-std::string FindAbsenceError(const std::string& mount_point, const std::string& path) {
-  struct stat attributes{};
-  if (stat(fmt::format("{}/{}", mount_point, path).c_str(), &attributes) == 0) return "unexpected_file";
-  return errno == ENOENT ? "" : FormatErrno("stat");
-}
-
 std::string FormatErrorCode(const char* operation, const std::error_code& error) {
   errno = error.value();
   return error ? FormatErrno(operation) : "";
 }
 
-// Returns nothing for another file system.
-Counts ReadRequestCounts(const std::string& mount_point) {
+// Returns no members for another file system.
+nlohmann::json ReadMountCounters(const std::string& mount_point) {
   std::string text(XATTR_SIZE_MAX, '\0');
   const ssize_t size = getxattr(mount_point.c_str(), "system.mendfs.counters", text.data(), text.size());
-  if (size < 0) return {};
+  if (size < 0) return nlohmann::json::object();
   text.resize(size);
+  return nlohmann::json::parse(text);
+}
+
+Counts SubtractCounters(const nlohmann::json& current, const nlohmann::json& initial, const char* field) {
   Counts counts;
-  const auto report = nlohmann::json::parse(text);
-  for (const auto& [operation, counters] : report.items()) counts[operation] = counters.at("requests");
+  for (const auto& [operation, counters] : current.items()) {
+    counts[operation] = counters.at(field).get<uint64_t>() -
+                        (initial.contains(operation) ? initial.at(operation).at(field).get<uint64_t>() : 0);
+  }
   return counts;
 }
 
@@ -127,6 +117,7 @@ RenderTask::RenderTask(const Options& options, size_t mount_index)
     : options_(options),
       mount_point_(options.mount_points[mount_index]),
       verifier_mount_point_(options.mount_points.rbegin()[mount_index % options.verifier_count]),
+      task_index_(mount_index * options.machine_count + options.machine_index),
       task_name_(fmt::format("{:.3f}-{}-{}", options.start_unix_seconds, options.machine_index, mount_index)),
       random_generator_(ComputeFrameId(task_name_)),
       directory_distribution_(kDirectoryCount) {}
@@ -136,13 +127,17 @@ std::vector<StepResult> RenderTask::RunSteps() {
   TimePoint start_time = mendfs::bench::ConvertUnixSeconds(options_.start_unix_seconds);
   for (const Step& step : options_.steps) {
     std::this_thread::sleep_until(start_time - kCounterMargin);
-    Counts initial_counts = ReadRequestCounts(mount_point_);
+    const nlohmann::json initial_counters = ReadMountCounters(mount_point_);
     std::this_thread::sleep_until(start_time);
     step_end_time_ = start_time + duration_cast<Clock::duration>(Seconds(step.duration_seconds));
-    RunStep(step, start_time);
+    TaskResult task{.task_index = task_index_};
+    RunStep(step, start_time, task);
+    task.finish_seconds = Seconds(Clock::now() - start_time).count();
+    result_.tasks.push_back(std::move(task));
     std::this_thread::sleep_for(kCounterMargin);
-    for (const auto& [operation, count] : ReadRequestCounts(mount_point_))
-      result_.requests_by_operation[operation] = count - initial_counts[operation];
+    const nlohmann::json counters = ReadMountCounters(mount_point_);
+    result_.requests_by_operation = SubtractCounters(counters, initial_counters, "requests");
+    result_.nanoseconds_by_operation = SubtractCounters(counters, initial_counters, "total_nanoseconds");
     FinishVerifications();
     results.push_back(std::exchange(result_, {}));
     start_time = step_end_time_ + duration_cast<Clock::duration>(kStepGap);
@@ -150,7 +145,7 @@ std::vector<StepResult> RenderTask::RunSteps() {
   return results;
 }
 
-void RenderTask::RunStep(const Step& step, TimePoint start_time) {
+void RenderTask::RunStep(const Step& step, TimePoint start_time, TaskResult& task) {
   switch (step.type) {
     case StepType::kMkdir:
       StartJob(start_time);
@@ -174,6 +169,13 @@ void RenderTask::RunStep(const Step& step, TimePoint start_time) {
     case StepType::kPublish:
     case StepType::kScatter:
       PublishFrames(step, start_time);
+      break;
+    case StepType::kJob:
+    case StepType::kPacedJob:
+      FrameJob(options_, mount_point_, result_, task, start_time).PublishFrames(step);
+      break;
+    case StepType::kVerifyJob:
+      FrameJob(options_, mount_point_, result_, task, start_time).VerifyFrames();
       break;
     case StepType::kIdle:
       std::this_thread::sleep_until(start_time + Seconds(step.duration_seconds));

@@ -28,7 +28,7 @@ class RenderTask {
  private:
   using TimePoint = mendfs::bench::Clock::time_point;
 
-  void RunStep(const Step& step, TimePoint start_time);
+  void RunStep(const Step& step, TimePoint start_time, TaskResult& task);
   void StartJob(TimePoint start_time);
   void PublishFrames(const Step& step, TimePoint start_time);
   // These return the reason of a failure, or an empty string.
@@ -51,6 +51,7 @@ class RenderTask {
   const Options& options_;
   const std::string& mount_point_;
   const std::string& verifier_mount_point_;
+  const size_t task_index_;
   const std::string task_name_;
   std::mt19937_64 random_generator_;
   mendfs::bench::ZipfDistribution directory_distribution_;

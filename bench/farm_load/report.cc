@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
@@ -13,20 +14,49 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencyHistogram, count_by_bucket, total_coun
 
 namespace farm_load {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskResult, task_index, finish_seconds, max_call_seconds,
+                                   first_frame_seconds_by_call, total_seconds_by_call)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepResult, latencies, completed_in_time, unstarted, verifications, errors,
-                                   requests_by_operation)
+                                   requests_by_operation, nanoseconds_by_operation, latencies_by_call,
+                                   latencies_by_second, tasks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, workload, machine_count, machine_indexes, task_count, step_names,
                                    steps)
 
 namespace {
 
+nlohmann::json SummarizeLatencies(const mendfs::bench::LatencyHistogram& latencies) {
+  return {{"completed", latencies.total_count},
+          {"p50_ms", latencies.GetQuantileMilliseconds(0.5)},
+          {"p99_ms", latencies.GetQuantileMilliseconds(0.99)},
+          {"max_ms", latencies.GetQuantileMilliseconds(1)}};
+}
+
+// Returns when 50%, 90% and all of the tasks had finished each phase.
+nlohmann::json SummarizePhases(const std::vector<TaskResult>& tasks) {
+  std::map<std::string, std::vector<double>> seconds_by_phase;
+  for (const TaskResult& task : tasks) {
+    seconds_by_phase["step"].push_back(task.finish_seconds);
+    for (const auto& [call, seconds] : task.first_frame_seconds_by_call)
+      seconds_by_phase["first_" + (call == "raced_rename" ? "rename" : call)].push_back(seconds);
+  }
+  nlohmann::json summary;
+  for (auto& [phase, seconds] : seconds_by_phase) {
+    std::ranges::sort(seconds);
+    for (const size_t percent : {50, 90, 100})
+      summary[phase].push_back(std::round(1000 * seconds[(seconds.size() * percent - 1) / 100]) / 1000);
+  }
+  return summary;
+}
+
 nlohmann::json SummarizeStep(const StepResult& step) {
   const uint64_t completed_count = step.latencies.total_count;
-  nlohmann::json summary = {{"completed", completed_count},
-                            {"p50_ms", step.latencies.GetQuantileMilliseconds(0.5)},
-                            {"p99_ms", step.latencies.GetQuantileMilliseconds(0.99)},
-                            {"max_ms", step.latencies.GetQuantileMilliseconds(1)},
-                            {"requests_per_completion", nullptr}};
+  nlohmann::json summary = SummarizeLatencies(step.latencies);
+  summary["finish_seconds"] = SummarizePhases(step.tasks);
+  for (const auto& [call, latencies] : step.latencies_by_call)
+    summary["calls"][call] = SummarizeLatencies(latencies);
+  for (const auto& [second, latencies] : step.latencies_by_second)
+    summary["seconds"][std::to_string(second)] = SummarizeLatencies(latencies);
+  summary["requests_per_completion"] = nullptr;
   double request_count = 0;
   for (const auto& [operation, count] : step.requests_by_operation) request_count += count;
   if (completed_count > 0 && !step.requests_by_operation.empty())
@@ -44,6 +74,12 @@ void StepResult::Merge(const StepResult& other) {
   for (const auto& [reason, count] : other.errors) errors[reason] += count;
   for (const auto& [operation, count] : other.requests_by_operation)
     requests_by_operation[operation] += count;
+  for (const auto& [operation, count] : other.nanoseconds_by_operation)
+    nanoseconds_by_operation[operation] += count;
+  for (const auto& [call, histogram] : other.latencies_by_call) latencies_by_call[call].Merge(histogram);
+  for (const auto& [second, histogram] : other.latencies_by_second)
+    latencies_by_second[second].Merge(histogram);
+  tasks.insert(tasks.end(), other.tasks.begin(), other.tasks.end());
 }
 
 void Report::Merge(const Report& other) {
@@ -72,7 +108,8 @@ bool PrintReport(const Report& report) {
     nlohmann::json& step = json["steps"][index];
     step.update(SummarizeStep(report.steps[index]));
     nlohmann::json summary = step;
-    summary.erase("latencies");
+    for (const char* name : {"latencies", "latencies_by_call", "latencies_by_second", "seconds", "tasks"})
+      summary.erase(name);
     fmt::print(stderr, "{} {}\n", report.step_names.at(index), summary.dump());
   }
   fmt::print("{}\n", json.dump());

@@ -12,6 +12,16 @@ namespace farm_load {
 
 using Counts = std::map<std::string, uint64_t>;
 
+// Times count from the start of the step.
+struct TaskResult {
+  size_t task_index = 0;  // Modulo the number of machines, it is the index of the machine.
+  double finish_seconds = 0;
+  double max_call_seconds = 0;
+  std::map<std::string, double>
+      first_frame_seconds_by_call;  // When the last such call of that frame returned.
+  std::map<std::string, double> total_seconds_by_call;
+};
+
 struct StepResult {
   void Merge(const StepResult& other);
 
@@ -19,8 +29,13 @@ struct StepResult {
   uint64_t completed_in_time = 0;  // Within the seconds of the step. Under overload it gives the rate.
   uint64_t unstarted = 0;
   uint64_t verifications = 0;
-  Counts errors;                 // Failed calls and wrong answers, by reason.
-  Counts requests_by_operation;  // Empty if the mounts have no counters.
+  Counts errors;                    // Failed calls and wrong answers, by reason.
+  Counts requests_by_operation;     // Empty if the mounts have no counters.
+  Counts nanoseconds_by_operation;  // Inside the mounts.
+  // Only a job fills these two.
+  std::map<std::string, mendfs::bench::LatencyHistogram> latencies_by_call;
+  std::map<int, mendfs::bench::LatencyHistogram> latencies_by_second;
+  std::vector<TaskResult> tasks;
 };
 
 struct Report {

@@ -1,3 +1,5 @@
 find_package(CLI11 REQUIRED)
 add_executable(durability_check durability_check.cc)
 target_link_libraries(durability_check PRIVATE CLI11::CLI11 mendfs_bench)
+add_executable(null_rounds null_rounds.cc)
+target_link_libraries(null_rounds PRIVATE CLI11::CLI11 mendfs_posix_frames Threads::Threads)
