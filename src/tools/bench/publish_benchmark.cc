@@ -65,8 +65,9 @@ bench::Schedule::Options MakeScheduleOptions(const PublishBenchmarkOptions& opti
 
 // Session i and worker i run on thread i % thread_count.
 Result<std::deque<Client>> ConnectSessions(const PublishBenchmarkOptions& options) {
-  const ClientOptions client_options{.slow_call_threshold =
-                                         std::chrono::milliseconds(options.slow_call_milliseconds)};
+  const ClientOptions client_options{
+      .slow_call_threshold = std::chrono::milliseconds(options.slow_call_milliseconds),
+      .is_never_paused = options.is_never_paused};
   std::deque<Client> sessions;
   while (sessions.size() < options.thread_count) {
     ASSIGN_OR_RETURN(Client client, Client::Connect(options.config_path, client_options));

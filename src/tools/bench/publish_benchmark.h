@@ -30,6 +30,7 @@ struct PublishBenchmarkOptions {
   bool unlinks_frames = false;        // --unlink: remove frames at the rate of publishing.
   bool uses_publish_file = false;     // --publish-file: one PublishFile call instead of four calls.
   bool uses_random_names = false;     // --random-names: temporary names are not of the form NAME.tmpN.
+  bool is_never_paused = false;       // --never-paused: see ClientOptions::is_never_paused.
   std::optional<size_t> set_index;    // --set: use only names that hash to this replica set.
   double interval_seconds = 1;        // --interval: resolution of the timeline.
   std::string root_path;            // --root: a directory that several processes can share. Empty: a new one.

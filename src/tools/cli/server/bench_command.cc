@@ -35,6 +35,8 @@ void AddWorkloadOptions(CLI::App& command, PublishBenchmarkOptions& options) {
   command.add_flag("--publish-file", options.uses_publish_file, "Use one PublishFile call for each frame");
   command.add_flag("--random-names", options.uses_random_names,
                    "Use temporary names that do not reveal the final name, instead of NAME.tmpN");
+  command.add_flag("--never-paused", options.is_never_paused,
+                   "Use leases in a virtual machine, like the mount option never_paused");
   command.add_option("--count", options.frame_count, "Publish this many frames and ignore --duration");
   command.add_option("--rate", options.rate_per_second, "Offer this many publishes per second (open loop)");
   command.add_option("--set", options.set_index, "Use only names that hash to this replica set");
