@@ -48,8 +48,9 @@ def read_counters(interface: str, disk: str) -> dict[str, float]:
     counters = {f"cpu_seconds/{state}": count / TICKS_PER_SECOND for state, count in zip(CPU_STATES, ticks)}
     for name in "rx_bytes", "tx_bytes", "rx_packets", "tx_packets", "tx_dropped":
         counters[name] = int(Path(f"/sys/class/net/{interface}/statistics/{name}").read_text())
-    tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
-                     if line.startswith("Tcp:"))))
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
+                     if line.startswith("Tcp:"))
+    tcp = dict(zip(names, values))
     counters.update({f"tcp/{name}": int(tcp[name]) for name in ("CurrEstab", "ActiveOpens", "RetransSegs")})
     fields = list(map(int, Path(f"/sys/class/block/{disk}/stat").read_text().split()))
     return {**counters, "disk_writes": fields[4], "disk_written_bytes": 512 * fields[6],

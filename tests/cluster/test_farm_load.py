@@ -53,3 +53,31 @@ def test_wrong_answers_fail_the_run(work_directory):
     assert [step["errors"] for step in steps] == [
         {"payload_mismatch": 1}, {"listing_mismatch": 1}, {"verify_open:ENOENT": 1}]
     assert steps[2]["requests_per_completion"] is None
+
+
+def test_job_times_every_call_and_verifies_every_frame(work_directory):
+    """Four tasks, in two groups of racers, on a local directory."""
+    run_command(FARM_LOAD, "prepare", work_directory)
+
+    def run_step(step):
+        result = run_command(FARM_LOAD, "run", "--steps", step, "--job", "test", "--frames", 20,
+                             "--racers", 2, "--raced-fraction", 0.5, "--frame-size", "16K",
+                             "--write-size", "8K", *[work_directory] * 5, check=False)
+        return parse_report(result)["steps"][0]
+
+    job = run_step("job:0.1")
+    counts = {name: call["completed"] for name, call in job["calls"].items()}
+    raced_count = counts.pop("raced_rename")
+    assert 0 < raced_count < 80
+    assert counts == {"create": 80, "write": 160, "close": 80, "rename": 80 - raced_count}
+    assert sorted(task["task_index"] for task in job["tasks"]) == [0, 1, 2, 3]
+    last_times = [job["finish_seconds"][phase][2]
+                  for phase in ("first_create", "first_write", "first_close", "first_rename", "step")]
+    assert last_times == sorted(last_times)
+    assert len(list(work_directory.rglob("test.*"))) == 80 - raced_count / 2
+    verification = run_step("verify:0.1")
+    assert (verification["verifications"], verification["errors"]) == (80, {})
+
+    first, second, *_ = work_directory.rglob("test.task0.*")
+    first.rename(f"{second}.tmp0")
+    assert run_step("verify:0.1")["errors"] == {"verify_open:ENOENT": 1, "verify_unexpected_file": 1}
