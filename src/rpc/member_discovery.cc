@@ -21,7 +21,8 @@ constexpr int kMaxPauseFactor = 16;
 void MemberDiscovery::StartSearch() {
   ClusterClient& cluster = set_.GetCluster();
   const TimePoint now = cluster.scheduler.GetTime();
-  if (now < retry_time_ || cluster.map.IsSetRemoved(set_index_)) return;
+  // A configuration file names the removed sets, but not where their slots are.
+  if (now < retry_time_ || (cluster.map.IsSetRemoved(set_index_) && !cluster.IsSetInUse(set_index_))) return;
   const bool is_retry = now < next_search_time_;
   // A member that answers reports the others.
   if (is_retry && !AreAllChannelsFailing()) return;
@@ -50,9 +51,16 @@ bool MemberDiscovery::HasOtherMemberIndex(size_t server_index) const {
 
 // The set may have been drained and switched off. The header of any server's reply reveals that.
 bool MemberDiscovery::IsMapSource(size_t member_index) const {
-  const size_t set_count = set_.GetCluster().GetSetCount();
-  const size_t distance = (member_index / kReplicaCount + set_count - set_index_) % set_count;
-  return distance >= 1 && distance <= kMapSourceSetCount && AreAllChannelsFailing();
+  const ClusterMap& map = set_.GetCluster().map;
+  size_t source_count = 0;
+  for (size_t distance = 1; distance < map.GetSetCount() && source_count < kMapSourceSetCount; ++distance) {
+    const size_t set_index = (set_index_ + distance) % map.GetSetCount();
+    if (map.IsSetRemoved(set_index)) continue;
+    if (set_index == member_index / kReplicaCount)
+      return map.IsSetRemoved(set_index_) || AreAllChannelsFailing();
+    ++source_count;
+  }
+  return false;
 }
 
 Task<> MemberDiscovery::SearchServers(bool is_retry) {

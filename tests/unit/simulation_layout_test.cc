@@ -163,6 +163,7 @@ TEST_F(SimulatedLayoutTest, FsckReportsASlotWithTwoOwners) {
 }
 
 TEST(SimulatedAddedSetTest, ANewerReleaseOnAnAddedSetDoesNotFinalizeAnUpgrade) {
+  spdlog::set_level(spdlog::level::off);
   Simulation simulation(1);
   SimulatedCluster cluster(simulation,
                            {.added_set_count = 1, .initial_feature_level = 0, .max_feature_level = 1});
@@ -177,6 +178,7 @@ TEST(SimulatedAddedSetTest, ANewerReleaseOnAnAddedSetDoesNotFinalizeAnUpgrade) {
     co_await session.scheduler.Sleep(20s);
   };
   ASSERT_TRUE(simulation.Run(scenario(), 1h));
+  spdlog::set_level(spdlog::level::info);
   for (const SimulatedServer& server : cluster.servers) EXPECT_EQ(server.GetFeatureLevels(), FeatureLevels());
 }
 
