@@ -81,7 +81,9 @@ class Run final : public TestHooks {
       verdict =
           MakeError(EAGAIN, "{} did not end", is_workload_finished_ ? "the final check" : "the workload");
     }
-    for (const SimulatedServer& server : cluster_.servers) {
+    for (size_t index = 0; index < cluster_.servers.size(); ++index) {
+      const SimulatedServer& server = cluster_.servers[index];
+      if (administrator_.GetSession().cluster.map.IsServerRemoved(index)) continue;
       if (const auto& error = server.GetExitError(); error && !server.IsRunning()) {
         verdict = MakeError(EAGAIN, "{} exited: {}", server.host.GetName(), FormatError(*error));
       }

@@ -67,10 +67,15 @@ class Pass {
   using SetCursors = std::array<ReplicaCursor, kReplicaCount>;
 
   Task<Result<>> VisitSets(std::span<const size_t> set_indexes, Task<Result<>> (Pass::*visit)(size_t)) {
+    // The next round finds the slots of a set that has been removed meanwhile.
+    const auto visit_set = [&](size_t index) -> Task<Result<>> {
+      Result<> result = co_await (this->*visit)(index);
+      co_return session_.cluster.map.IsSetRemoved(index) ? Result<>() : std::move(result);
+    };
     TaskGroup sets(session_.scheduler);
     for (const size_t index : set_indexes) {
       co_await sets.WaitUntilBelow(kMaxConcurrentSets);
-      sets.Spawn((this->*visit)(index));
+      sets.Spawn(visit_set(index));
     }
     co_return co_await sets.Join();
   }

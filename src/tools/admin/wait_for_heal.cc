@@ -13,7 +13,8 @@ constexpr int kMaxConsecutiveRejectionCount = 4;
 
 Task<Result<>> WaitForSetHeal(ReplicaSet& set) {
   int rejection_count = 0;
-  while (true) {
+  // The servers of a removed set may be off for ever.
+  while (!set.GetCluster().map.IsSetRemoved(set.GetIndex())) {
     Result<> result = co_await PassHealBarriers(set);
     rejection_count = HasErrorCode(result, EACCES) ? rejection_count + 1 : 0;
     const bool retries = HasErrorCode(result, EAGAIN) ||
@@ -21,6 +22,7 @@ Task<Result<>> WaitForSetHeal(ReplicaSet& set) {
     if (!retries) co_return result;
     co_await set.GetCluster().scheduler.Sleep(set.GetTiming().digest_interval / 2);
   }
+  co_return {};
 }
 
 Task<Result<>> WaitForHeal(Session& session) {
