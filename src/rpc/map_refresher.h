@@ -33,7 +33,9 @@ class MapRefresher {
   }
   // Some reply has shown that the layout has changed, so this process and a server may have different maps.
   bool HasSeenChanges() const { return has_seen_changes_; }
-  // Fetches what replies have offered without the usual delay. Waits for at most Timing::round_timeout.
+  // Exempts the next fetch from the usual delay.
+  void ExpediteFetch();
+  // The same for what replies have offered so far, and waits for it, but for at most Timing::round_timeout.
   Task<> FetchNow();
 
  private:
@@ -46,7 +48,6 @@ class MapRefresher {
   };
 
   void CompareVersions(const HeaderExtension& extension, const ReplySource& source);
-  void ExpediteFetch();
   Task<> FetchOffers();
   Task<> FetchOffer(Offer offer);
   // A redirect has named a set that the layouts of this process and of its sender lack. Pings other servers.

@@ -6,6 +6,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "rpc/cluster_client.h"
+#include "rpc/map_refresher.h"
 #include "rpc/server_connection.h"
 
 namespace mendfs {
@@ -15,6 +16,22 @@ constexpr size_t kMaxConcurrentCalls = 32;
 constexpr size_t kMapSourceSetCount = 2;
 // In round timeouts. Every client of a set that is down searches, so the pause grows.
 constexpr int kMaxPauseFactor = 16;
+
+// Returns false if no other set is connected.
+bool PingOtherSets(ClusterClient& cluster, size_t set_index) {
+  size_t ping_count = 0;
+  for (size_t step = 1; step < cluster.GetSetCount() && ping_count < kMapSourceSetCount; ++step) {
+    ReplicaSet* set = cluster.FindSetInUse((set_index + step) % cluster.GetSetCount());
+    for (size_t index = 0; set != nullptr && index < kReplicaCount; ++index) {
+      Channel& channel = set->GetChannel(index);
+      if (!channel.IsConnected() || !channel.IsResponsive()) continue;
+      channel.SendPing();
+      ++ping_count;
+      break;
+    }
+  }
+  return ping_count > 0;
+}
 
 }  // namespace
 
@@ -49,15 +66,13 @@ bool MemberDiscovery::HasOtherMemberIndex(size_t server_index) const {
   });
 }
 
-// The set may have been drained and switched off. The header of any server's reply reveals that.
 bool MemberDiscovery::IsMapSource(size_t member_index) const {
   const ClusterMap& map = set_.GetCluster().map;
   size_t source_count = 0;
   for (size_t distance = 1; distance < map.GetSetCount() && source_count < kMapSourceSetCount; ++distance) {
     const size_t set_index = (set_index_ + distance) % map.GetSetCount();
     if (map.IsSetRemoved(set_index)) continue;
-    if (set_index == member_index / kReplicaCount)
-      return map.IsSetRemoved(set_index_) || AreAllChannelsFailing();
+    if (set_index == member_index / kReplicaCount) return true;
     ++source_count;
   }
   return false;
@@ -75,13 +90,16 @@ Task<> MemberDiscovery::SearchServers(bool is_retry) {
       std::min(set_.GetQuorumLossTime(), start_time) + cluster.timing.quorum_timeout / 2;
   const bool asks_all = start_time >= full_search_time;
   const Epoch epoch = set_.GetMembership().epoch;
+  // The set may have been drained and switched off. The header of any other server's reply reveals that.
+  cluster.GetMapRefresher().ExpediteFetch();
+  const bool asks_map_sources = !asks_all && !PingOtherSets(cluster, set_index_);
   TaskGroup calls(cluster.scheduler);
   for (size_t count = cluster.map.GetServerCount(); count > 0 && set_.GetMembership().epoch == epoch;
        --count) {
     const size_t index = count - 1;
     const std::optional<size_t> member_index = cluster.map.FindInitialMemberIndex(index);
-    const bool is_candidate =
-        asks_all || !member_index || HasOtherMemberIndex(index) || IsMapSource(*member_index);
+    const bool is_candidate = asks_all || !member_index || HasOtherMemberIndex(index) ||
+                              (asks_map_sources && IsMapSource(*member_index));
     if (!is_candidate || cluster.map.IsServerRemoved(index) || answered_indexes_.contains(index)) continue;
     calls.Spawn(AskServer(index));
     co_await calls.WaitUntilBelow(kMaxConcurrentCalls);

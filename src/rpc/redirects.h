@@ -12,8 +12,7 @@
 namespace mendfs {
 
 inline tl::unexpected<Error> MakeRedirectError(const ReplicaSet& set, std::string_view key) {
-  return MakeError(kIsRedirected, "replica set {} does not serve slot {}", set.GetIndex(),
-                   DecodeBigEndian(key.substr(0, sizeof(Slot))));
+  return MakeError(kIsRedirected, "replica set {} does not serve slot {}", set.GetIndex(), GetSlot(key));
 }
 
 // Runs the coroutine attempt(set) for the set of `slot`. Repeats it at once if it has failed while the slot

@@ -229,7 +229,8 @@ void ReplicaSet::HandleReply(size_t replica_index, const ReplyHeader& header, De
   const bool is_known_history = header.history_digest == membership_.ComputeHistoryDigest() ||
                                 !IsEnabled(SafetyRule::kClientChecksHistory);
   if (is_known_history && header.epoch > 0) history_filter_.RecordKnownVote();
-  if (header.epoch > 0) used_percent_ = std::min<int>(header.used_percent, 100);
+  if (header.used_percent > 0 && IsVoterStatus(header.status))
+    used_percent_ = std::min<int>(header.used_percent, 100);
   if (is_known_history) ObserveEpoch(header.epoch);
   RecordQueueDelay(replica_index, std::chrono::microseconds(header.queue_microseconds));
   cluster_.peak_delay.Record(std::chrono::microseconds(header.peak_queue_microseconds));

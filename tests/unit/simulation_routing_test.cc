@@ -255,7 +255,7 @@ TEST_F(RoutingTest, CreationWithTheHigherEpochOfTheFormerSetIsUsable) {
   const auto scenario = [&]() -> Task<> {
     const size_t set_index = co_await AddSet();
     const Slot slot = GetSlot(MakeEntryKey(kRootId, location_.name));
-    // The creator has its block of file ids, and the lease of the parent, before it can learn of the move.
+    // The creator has its block of file ids before it can learn of the move.
     co_await Execute(node_, {.type = kCreate, .location = {kRootId, "earlier"}});
     co_await Sleep(5s);
     node_.host.SetFrozen(true);
@@ -264,6 +264,8 @@ TEST_F(RoutingTest, CreationWithTheHigherEpochOfTheFormerSetIsUsable) {
     EXPECT_TRUE(
         co_await ProposeMembership(source, source.GetMembership(), source.GetMembership().MakeSuccessor()));
     co_await Sleep(5s);
+    // As after a reply whose slot map the creator has not fetched yet.
+    node_.GetSession().cluster.GetSet(0).ObserveEpoch(1);
     node_.host.SetFrozen(false);
     co_await Execute(node_, {.type = kCreate, .location = location_});
     node_.host.SetFrozen(true);
