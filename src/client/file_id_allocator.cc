@@ -106,7 +106,8 @@ Task<Result<FileId>> FileIdAllocator::Allocate(Slot entry_slot, uint32_t shard_c
     reservation_finished_.NotifyAll();
     CO_RETURN_IF_ERROR(result);
   }
-  co_return MakeFileId(next_serial_number_++, shard_count, ChooseFileSlot(cluster_, entry_slot));
+  const uint64_t serial_number = next_serial_number_++;
+  co_return MakeFileId(serial_number, shard_count, co_await ChooseFileSlot(cluster_, entry_slot));
 }
 
 }  // namespace mendfs

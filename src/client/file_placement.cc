@@ -1,21 +1,36 @@
 #include "client/file_placement.h"
 
 #include <algorithm>
+#include <span>
 #include <vector>
 
 #include "base/test_hooks.h"
+#include "rpc/call.h"
 
 namespace mendfs {
 namespace {
 
 // A set may exceed the mean by this fraction of what the mean lacks to 100%.
 constexpr int kMarginDivisor = 8;
-// From here on, a set that has never replied to this client is probably the better choice.
-constexpr int kNearlyFullPercent = 95;
+// From here on, a client that knows of no emptier set asks those that have not replied to it lately.
+constexpr int kNearlyFullPercent = 90;
+constexpr size_t kMaxSurveyedSetCount = 8;  // At a time.
+constexpr int kSurveyTimeoutFactor = 10;    // Of the hedge delay.
+constexpr int kMaxReplyAgeFactor = 4;       // Of the interval at which a mount pings all servers.
 
 std::optional<int> FindUsedPercent(ClusterClient& cluster, size_t set_index) {
+  ReplicaSet* set = cluster.FindSet(set_index);
+  const TimePoint min_time =
+      cluster.scheduler.GetRecentTime() - kMaxReplyAgeFactor * cluster.timing.reachability_interval;
+  for (size_t index = 0; set != nullptr && index < kReplicaCount; ++index) {
+    if (set->GetChannel(index).GetLastReplyTime() >= min_time) return set->GetUsedPercent();
+  }
+  return std::nullopt;
+}
+
+bool AcceptsNewFiles(ClusterClient& cluster, size_t set_index) {
   const ReplicaSet* set = cluster.FindSet(set_index);
-  return set != nullptr ? set->GetUsedPercent() : std::nullopt;
+  return set == nullptr || set->AcceptsNewFiles();
 }
 
 // The mean is weighted by slots. A set that has only begun to import would otherwise get all new files.
@@ -44,29 +59,69 @@ std::optional<Slot> DrawSlot(ClusterClient& cluster, Predicate is_eligible) {
   return slot;
 }
 
+// Returns nothing unless a set is known to be within the limit, and the entry's set is not.
+std::optional<Slot> DrawSlotOfEmptierSet(ClusterClient& cluster, const ReplicaSet& entry_set) {
+  const int max_percent = ComputeMaxUsedPercent(cluster);
+  if (entry_set.AcceptsNewFiles() && entry_set.GetUsedPercent() <= max_percent) return std::nullopt;
+  return DrawSlot(cluster, [&](size_t index) {
+    return cluster.map.IsSetActive(index) && AcceptsNewFiles(cluster, index) &&
+           FindUsedPercent(cluster, index).value_or(max_percent + 1) <= max_percent;
+  });
+}
+
+// In a random rotation, so that clients find different ones.
+std::vector<size_t> ListUnknownSets(ClusterClient& cluster) {
+  std::vector<size_t> set_indexes = cluster.map.ListRemainingSetIndexes();
+  std::erase_if(set_indexes, [&](size_t index) {
+    return cluster.GetSlotMap().GetSlotCount(index) == 0 || FindUsedPercent(cluster, index) ||
+           (cluster.FindSet(index) != nullptr && !cluster.GetSet(index).HasQuorum());
+  });
+  if (set_indexes.size() > kMaxSurveyedSetCount) {
+    const auto offset = static_cast<ptrdiff_t>(cluster.scheduler.DrawRandom() % set_indexes.size());
+    std::ranges::rotate(set_indexes, set_indexes.begin() + offset);
+  }
+  return set_indexes;
+}
+
+// Returns false at a timeout.
+Task<bool> SurveySets(ClusterClient& cluster, std::span<const size_t> set_indexes) {
+  CountBranch("sets asked for their space");
+  Signal replied(cluster.scheduler);
+  size_t pending_count = set_indexes.size();
+  const auto ping_set = [&](size_t set_index) -> Task<> {
+    ReplicaSet& set = cluster.GetSet(set_index);
+    Call call(set, PingRequest{});
+    co_await call.Gather({.order = set.OrderVoters(), .initial_count = 1},
+                         [&] { return call.CountStatus(Status::kOk) > 0; });
+    --pending_count;
+    replied.NotifyAll();
+  };
+  const TimePoint deadline = cluster.scheduler.GetTime() + kSurveyTimeoutFactor * cluster.timing.hedge_delay;
+  TaskScope pings;
+  for (const size_t set_index : set_indexes) pings.Spawn(ping_set(set_index));
+  while (pending_count > 0 && cluster.scheduler.GetTime() < deadline) co_await replied.Wait(deadline);
+  co_return pending_count == 0;
+}
+
 }  // namespace
 
-Slot ChooseFileSlot(ClusterClient& cluster, Slot entry_slot) {
+Task<Slot> ChooseFileSlot(ClusterClient& cluster, Slot entry_slot) {
   const ReplicaSet& entry_set = cluster.GetSetOfSlot(entry_slot);
-  const bool is_accepting = entry_set.AcceptsNewFiles();
   const int entry_percent = entry_set.GetUsedPercent().value_or(0);
-  if (is_accepting && entry_percent <= 100 / kMarginDivisor) return entry_slot;
-  const int max_percent = ComputeMaxUsedPercent(cluster);
-  const bool tries_unknown_sets = !is_accepting || entry_percent >= kNearlyFullPercent;
-  if (!tries_unknown_sets && entry_percent <= max_percent) return entry_slot;
-  const bool is_entry_set_avoided = !is_accepting || entry_percent > max_percent;
-  const auto accepts_files = [&](size_t index) {
-    const ReplicaSet* set = cluster.FindSet(index);
-    return set == nullptr || set->AcceptsNewFiles();
-  };
-  std::optional<Slot> slot = DrawSlot(cluster, [&](size_t index) {
-    const std::optional<int> percent = FindUsedPercent(cluster, index);
-    return cluster.map.IsSetActive(index) && accepts_files(index) &&
-           (percent ? is_entry_set_avoided && *percent <= max_percent : tries_unknown_sets);
-  });
-  if (slot && is_accepting) CountBranch("new file placed on an emptier set");
-  if (!slot && !is_accepting) slot = DrawSlot(cluster, accepts_files);
-  return slot.value_or(entry_slot);
+  if (entry_set.AcceptsNewFiles() && entry_percent <= 100 / kMarginDivisor) co_return entry_slot;
+  std::optional<Slot> slot = DrawSlotOfEmptierSet(cluster, entry_set);
+  // A create commits on the entry's set alone, so only the first write would show that another one is full.
+  const std::vector<size_t> unknown_indexes =
+      !slot && entry_percent >= kNearlyFullPercent ? ListUnknownSets(cluster) : std::vector<size_t>();
+  for (std::span remaining(unknown_indexes); !slot && !remaining.empty();) {
+    const std::span batch = remaining.first(std::min(remaining.size(), kMaxSurveyedSetCount));
+    remaining = co_await SurveySets(cluster, batch) ? remaining.subspan(batch.size()) : remaining.first(0);
+    slot = DrawSlotOfEmptierSet(cluster, entry_set);
+  }
+  if (slot) CountBranch("new file placed on an emptier set");
+  if (!slot && !entry_set.AcceptsNewFiles())
+    slot = DrawSlot(cluster, [&](size_t index) { return AcceptsNewFiles(cluster, index); });
+  co_return slot.value_or(entry_slot);
 }
 
 }  // namespace mendfs

@@ -6,7 +6,7 @@
 namespace mendfs {
 
 // Returns `entry_slot`, which saves a round, unless its set is full, down, or fuller than the cluster's mean
-// by an eighth of the cluster's free share. It sends no request.
-Slot ChooseFileSlot(ClusterClient& cluster, Slot entry_slot);
+// by an eighth of the cluster's free share. It sends requests only if that set is nearly full.
+Task<Slot> ChooseFileSlot(ClusterClient& cluster, Slot entry_slot);
 
 }  // namespace mendfs
