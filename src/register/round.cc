@@ -168,9 +168,10 @@ Task<Result<bool>> Round::RunAttempt() {
     CO_ASSIGN_OR_RETURN(const bool is_resolved, co_await ResolveGuard());
     if (!is_resolved) co_return false;
   }
-  // The requests of a lock carry no flags, so the gate may refuse them.
+  // The requests of a lock carry no flags. Only a kMoved gate refuses them, and the round then goes on
+  // without.
   const bool is_contended =
-      flags_.IsEmpty() && (lock_ || cluster_.scheduler.GetTime() < state_.contention_expiry);
+      flags_.import_move_id == 0 && (lock_ || cluster_.scheduler.GetTime() < state_.contention_expiry);
   if (!state_.ownership && is_contended && !(lock_ && lock_->IsHeld())) {
     if (!lock_ && !attempt_ && RefuseContendedSubmissions()) co_return true;
     co_await LockKey();

@@ -19,8 +19,10 @@ Session& HealContext::GetSession() {
 SetRegisters& HealContext::GetOwnRegisters() {
   ClusterClient& cluster = GetSession().cluster;
   if (own_registers_) return *own_registers_;
-  return own_registers_.emplace(cluster, replica.identity.GetSetIndex(),
-                                RequestFlags{.is_replication = true});
+  own_registers_.emplace(cluster, replica.identity.GetSetIndex(), RequestFlags{.is_replication = true});
+  // Otherwise an undecided entry under a closed guard could never be repaired.
+  own_registers_->GetProposer().resolve_guard = session_.proposer.resolve_guard;
+  return *own_registers_;
 }
 
 }  // namespace mendfs
