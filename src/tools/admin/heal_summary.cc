@@ -162,6 +162,8 @@ Task<Result<HealSummary>> FetchStatuses(Session& session, const HealSummary* ear
     if (refusal != reports.end()) co_return tl::unexpected(refusal->status.error());
   }
   HealSummary summary = SummarizeReports(std::move(reports), time, session.cluster.timing);
+  for (size_t index = 0; index < summary.sets.size(); ++index)
+    summary.sets[index].is_in_use = session.cluster.IsSetInUse(index);
   for (ServerReport& spare : spares) summary.spares.push_back({std::move(spare)});
   co_return summary;
 }

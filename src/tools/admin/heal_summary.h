@@ -68,6 +68,7 @@ struct SetBacklog {
   // An upper bound of the file bytes with one reachable copy. Empty if no member votes.
   std::optional<uint64_t> single_copy_bytes;
   SetState state = SetState::kActive;
+  bool is_in_use = true;  // See ClusterClient::IsSetInUse.
 };
 
 struct HealSummary {

@@ -137,11 +137,14 @@ SetAssessment AssessSet(const HealSummary& summary, size_t set_index) {
     if (members[index].status) statuses[index] = *members[index].status;
   }
   SetAssessment set{.capacity = ComputeSetCapacity(statuses)};
-  if (!set.capacity && summary.sets[set_index].state == SetState::kJoining) {
-    set.health = Health::kDegraded;
+  if (const SetBacklog& backlog = summary.sets[set_index]; !backlog.is_in_use) {
+    // As in `df`, it has no space for files.
     set.capacity.emplace();
-    set.problems.push_back(fmt::format(
-        "set {} has been added, and gets data once its servers are formatted and started", set_index));
+    if (backlog.state == SetState::kJoining && backlog.voting_count < kReplicaCount) {
+      set.health = Health::kDegraded;
+      set.problems.push_back(fmt::format(
+          "set {} has been added, and gets data once its servers are formatted and started", set_index));
+    }
   } else if (std::optional<std::string> outage = FindOutage(members, set_index)) {
     set.health = Health::kUnavailable;
     set.problems.push_back(std::move(*outage));

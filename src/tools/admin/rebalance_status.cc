@@ -11,6 +11,8 @@
 namespace mendfs {
 namespace {
 
+constexpr int kPollIntervalDivisor = 20;
+
 Task<> AskSetForMoves(ReplicaSet& set, uint64_t layout_version, SetProgress& progress) {
   Call<GetMoveStatusRequest> call(set, {});
   co_await call.Gather({.initial_count = kReplicaCount},
@@ -122,6 +124,8 @@ Task<Result<RebalanceStatus>> FetchRebalanceStatus(Session& session) {
 }
 
 Task<Result<>> WaitForRebalance(Session& session, std::function<void(const RebalanceStatus&)> report) {
+  const Timing& timing = session.cluster.timing;
+  const TimePoint start_time = session.scheduler.GetTime();
   while (true) {
     const Result<RebalanceStatus> status = co_await FetchRebalanceStatus(session);
     if (status && status->IsDone()) {
@@ -134,7 +138,10 @@ Task<Result<>> WaitForRebalance(Session& session, std::function<void(const Rebal
                HasErrorCode(status, kIdentityMismatchCode)) {
       co_return tl::unexpected(status.error());
     }
-    co_await session.scheduler.Sleep(session.cluster.timing.digest_interval);
+    // Each poll asks every server, and a rebalance may take days.
+    co_await session.scheduler.Sleep(std::max(
+        timing.digest_interval, std::min((session.scheduler.GetTime() - start_time) / kPollIntervalDivisor,
+                                         timing.reachability_interval)));
   }
 }
 

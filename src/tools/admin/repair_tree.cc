@@ -177,7 +177,7 @@ Task<Result<>> RepairTree(Session& session, const TreeRepairOptions& options) {
   CO_RETURN_IF_ERROR(co_await RepairKeys(session, options));
   // A set that is recovered from here on needs another run.
   std::vector<size_t> recovered_indexes;
-  for (size_t index = 0; index < session.cluster.GetSetCount(); ++index) {
+  for (const size_t index : session.cluster.map.ListRemainingSetIndexes()) {
     if (AwaitsRepair(session.cluster.GetSet(index).GetMembership())) recovered_indexes.push_back(index);
   }
   WalkCoverage coverage(session);

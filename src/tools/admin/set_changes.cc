@@ -109,10 +109,16 @@ Task<Result<>> PauseRebalance(Session& session) {
 }
 
 Task<Result<>> ResumeRebalance(Session& session) {
-  co_return co_await ChangeLayoutAndPlan(session, [](Layout& layout) -> Result<> {
+  const auto resume = [](Layout& layout) -> Result<> {
     layout.is_paused = false;
     return {};
-  });
+  };
+  const Result<> planned = co_await ChangeLayoutAndPlan(session, resume);
+  if (planned) co_return {};
+  // The other sets can continue while one is down.
+  CO_RETURN_IF_ERROR(co_await ChangeLayout(session, resume));
+  co_return MakeError(planned.error().code, "the rebalance continues with its previous plan, because {}",
+                      planned.error().message);
 }
 
 }  // namespace mendfs

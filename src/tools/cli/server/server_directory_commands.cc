@@ -10,6 +10,7 @@
 #include "server/node/damaged_store.h"
 #include "server/node/offline_changes.h"
 #include "server/node/store_owner.h"
+#include "server/node/stored_layout.h"
 #include "server/replica/audit_table.h"
 #include "server/replica/complete_time.h"
 #include "server/replica/identity.h"
@@ -144,15 +145,15 @@ std::array<size_t, 2> GetPeerServers(const ReplicaMetadata& metadata) {
 
 // The servers that a backup or a replaced server names may have joined other sets since.
 Result<std::array<size_t, 2>> ChoosePeerServers(const HealSummary& summary, const ReplicaMetadata& metadata,
-                                                size_t server_count) {
+                                                const ClusterMap& map) {
   const size_t set_index = metadata.member_index / kReplicaCount;
   std::array<size_t, 2> peer_indexes = GetPeerServers(metadata);
   for (size_t& peer_index : peer_indexes) {
-    if (!FindOtherSet(summary, peer_index, set_index)) continue;
+    if (!FindOtherSet(summary, peer_index, set_index) && !map.IsServerRemoved(peer_index)) continue;
     std::vector<size_t> candidates;
-    for (size_t index = 0; index < server_count; ++index) {
-      if (index != metadata.server_index && std::ranges::count(peer_indexes, index) == 0 &&
-          !FindOtherSet(summary, index, set_index))
+    for (size_t index = 0; index < map.GetServerCount(); ++index) {
+      if (index != metadata.server_index && !map.IsServerRemoved(index) &&
+          std::ranges::count(peer_indexes, index) == 0 && !FindOtherSet(summary, index, set_index))
         candidates.push_back(index);
     }
     if (candidates.empty()) {
@@ -220,16 +221,29 @@ Result<> RecoverKeys(const RecoverArguments& arguments) {
   return {};
 }
 
+// An added server may have a replica of the set, and no running server may have told the command about it.
+Result<> CheckAllServersAreKnown(Store& store, const ReplicaMetadata& metadata, const ClusterMap& map) {
+  ClusterMap stored_map = map;
+  RETURN_IF_ERROR(ApplyLayout(stored_map, LoadStoredLayout(store).encoded_layout));
+  if (stored_map.GetServerCount() == map.GetServerCount() && metadata.member_index < map.GetMemberCount())
+    return {};
+  return MakeError(
+      EINVAL,
+      "the configuration lacks servers that were added later; use the file that the latest `mendfs set "
+      "add` or `mendfs spare add` has written, or start a server of another set");
+}
+
 Result<> RecoverSet(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(arguments.selection));
   server.config.store.discards_corrupt_tail = arguments.accepts_data_loss;
   const size_t index = arguments.selection.server_index;
-  for (const size_t destroyed_index : arguments.destroyed_indexes) {
-    RETURN_IF_ERROR(CheckServerIndex(server.config, destroyed_index));
-    if (destroyed_index == index) return MakeError(EINVAL, "--destroyed-server {} names the survivor", index);
-  }
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.selection.config_path));
   ASSIGN_OR_RETURN(const HealSummary summary, client->FetchSummary());
+  const ClusterMap& map = server.node_options.cluster_map = client->config.cluster_map;
+  for (const size_t destroyed_index : arguments.destroyed_indexes) {
+    RETURN_IF_ERROR(CheckServerIndex(client->config, destroyed_index));
+    if (destroyed_index == index) return MakeError(EINVAL, "--destroyed-server {} names the survivor", index);
+  }
   RETURN_IF_ERROR(CheckNoServerRejects(summary));
   if (const std::optional<size_t> member_index = summary.FindMemberIndex(index))
     RETURN_IF_ERROR(CheckPeersAreLost(summary, *member_index, index));
@@ -239,14 +253,14 @@ Result<> RecoverSet(const RecoverArguments& arguments) {
   std::array<size_t, 2> peer_indexes{};
   ServerAddressSet possible_replicas;
   RETURN_IF_ERROR(UseStore(server, StoreAccess::kReadOnly, [&](Store& store, Scheduler&) -> Result<> {
-    ASSIGN_OR_RETURN(metadata, LoadMetadata(store, server.config.cluster_map, index));
+    ASSIGN_OR_RETURN(metadata, LoadMetadata(store, map, index));
+    RETURN_IF_ERROR(CheckAllServersAreKnown(store, metadata, map));
     RETURN_IF_ERROR(CheckSurvivor(store, metadata));
     // A server that has died does not know of its replacement, so only its store names the set to examine.
     RETURN_IF_ERROR(CheckPeersAreLost(summary, metadata.member_index, index));
     RETURN_IF_ERROR(CheckNotMoved(metadata, server.node_options.GetAdvertisedAddress()));
-    ASSIGN_OR_RETURN(peer_indexes,
-                     ChoosePeerServers(summary, metadata, server.config.cluster_map.GetServerCount()));
-    possible_replicas = ListPossibleReplicas(summary, store, metadata, server.config.cluster_map);
+    ASSIGN_OR_RETURN(peer_indexes, ChoosePeerServers(summary, metadata, map));
+    possible_replicas = ListPossibleReplicas(summary, store, metadata, map);
     DescribeLoss(store, metadata);
     return {};
   }));
