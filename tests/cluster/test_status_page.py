@@ -17,7 +17,7 @@ from selenium.webdriver.chrome.service import Service
 
 from frames import publish_frames
 from local_cluster import REPOSITORY, run_command, run_mendfs, wait_until
-from operator_support import expect_failure, fetch_url, run_monitor
+from operator_support import expect_failure, fetch_url, run_monitor, run_on_cluster
 
 ALERT_RULES = REPOSITORY / "packaging/alerts.yml"
 
@@ -41,6 +41,12 @@ def get_texts(browser, selector):
         "return [...document.querySelectorAll(arguments[0])].map((element) => element.textContent)", selector)
 
 
+def check_metrics(metrics):
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+    for name in re.findall(r"# TYPE (\w+)", metrics):
+        assert f"`{name}`" in (REPOSITORY / "docs/monitoring.md").read_text()
+
+
 def test_page_follows_the_cluster(start_cluster, work_directory):
     cluster = start_cluster(2, 1)
     hostile_text = "<img src=x onerror=alert(1)>"
@@ -59,7 +65,7 @@ def test_page_follows_the_cluster(start_cluster, work_directory):
             wait_until(lambda: get_texts(browser, "#latency path[d^=M]"), "a latency curve")
             assert get_texts(browser, "#backlog path[d^=M]")
             browser.find_element("css selector", "#sets button").click()
-            assert get_texts(browser, "#selection") == ["Set 0: healthy"]
+            assert get_texts(browser, "#selection") == ["Set 0: healthy, 8,192 slots"]
             assert browser.get_log("browser") == []
             resources = browser.execute_script("return performance.getEntriesByType('resource')")
             assert all(resource["name"].startswith(url) for resource in resources)
@@ -70,6 +76,37 @@ def test_page_follows_the_cluster(start_cluster, work_directory):
         browser.execute_script("scrollTo(0, 600)")
         banner = browser.find_element("id", "connection-error")
         assert banner.rect["y"] >= browser.execute_script("return scrollY") > 0
+
+
+def test_page_follows_a_rebalance(start_cluster, work_directory, monkeypatch):
+    monkeypatch.setenv("MENDFS_TEST_GROWTH", "1")
+    cluster = start_cluster(1, 0)
+    with (run_monitor(cluster.config, work_directory / "monitor.log") as url,
+          open_browser(url, work_directory / "profile") as browser):
+        run_on_cluster(cluster, "rebalance", "pause")
+        cluster.add_set()
+        wait_until(lambda: get_texts(browser, "#moves td:nth-child(-n+4)") == [
+            "0", "active", "16,384", "8,192", "1", "active", "0", "8,192"], "the planned moves")
+        wait_until(lambda: get_texts(browser, "#rebalance")[0].startswith("8,192 slots"), "the total")
+        assert "paused" in get_texts(browser, "#obstacles li")[0]
+        metrics = fetch_url(url + "metrics")
+        check_metrics(metrics)
+        assert "mendfs_rebalance_paused 1" in metrics and 'mendfs_set_target_slots{set="1"} 8192' in metrics
+        run_on_cluster(cluster, "rebalance", "resume")
+        wait_until(lambda: re.search(r'mendfs_set_slots{set="1"} [1-9]', fetch_url(url + "metrics")),
+                   "a move")
+        assert get_texts(browser, "#sets button") == ["0", "1"] and browser.get_log("browser") == []
+
+
+def test_page_lists_the_sets_after_a_removed_one(start_cluster, work_directory):
+    responses = copy_monitor_responses(start_cluster(3, 0), work_directory)
+    report = json.loads(responses["/status.json"][1])
+    report.update(sets=report["sets"][1:], servers=report["servers"][3:])
+    responses["/status.json"] = (200, json.dumps(report))
+    with run_proxy(responses) as url, open_browser(url, work_directory / "profile") as browser:
+        wait_until(lambda: get_texts(browser, "#sets button") == ["1", "2"], "the remaining sets")
+        browser.find_element("css selector", "#sets button:last-child").click()
+        assert get_texts(browser, "#members td:first-child") == ["6", "7", "8"]
 
 
 @contextmanager
@@ -128,12 +165,14 @@ def test_page_hides_no_problem_on_a_phone(start_cluster, work_directory):
                                       ".every((box) => box.scrollWidth <= Math.min(box.clientWidth, 375))")
         browser.find_element("css selector", "#sets button:last-child").click()
         publish_report(sets=report["sets"][:2], servers=report["servers"][:6], notes=["9 damaged blobs"])
-        wait_until(lambda: get_texts(browser, "#selection") == ["Set 1: unavailable"], "an existing set")
+        wait_until(lambda: get_texts(browser, "#selection") == ["Set 1: unavailable, 4,096 slots"],
+                   "an existing set")
         assert get_texts(browser, "#notes li") == ["9 damaged blobs"]
         browser.find_element("css selector", "#sets button").click()
         report["sets"][1]["health"] = "full"
         publish_report(health="full")
-        wait_until(lambda: get_texts(browser, "#selection") == ["Set 1: full"], "the table follows a fault")
+        wait_until(lambda: get_texts(browser, "#selection") == ["Set 1: full, 4,096 slots"],
+                   "the table follows a fault")
         assert browser.get_log("browser") == []
 
 
@@ -166,11 +205,9 @@ def test_metrics(start_cluster, work_directory):
         assert get_value('mendfs_server_up{set="0",server="2"}') == 0
         assert get_value('mendfs_set_voting_servers{set="0"}') == 2
         metrics = fetch_url(url + "metrics")
-        subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+        check_metrics(metrics)
         for name in re.findall(r"mendfs_\w+", ALERT_RULES.read_text()):
             assert re.search(f"^{name}[{{ ]", metrics, re.MULTILINE)
-        for name in re.findall(r"# TYPE (\w+)", metrics):
-            assert f"`{name}`" in (REPOSITORY / "docs/monitoring.md").read_text()
         for path, body, expected_status in [("../cluster.toml", None, "404"), ("", b"", "405")]:
             with pytest.raises(urllib.error.HTTPError, match=expected_status):
                 fetch_url(url + path, body)

@@ -4,6 +4,7 @@
 
 #include "page_assets.h"
 #include "tools/monitor/chart_history.h"
+#include "tools/monitor/cluster_activity.h"
 #include "tools/monitor/document_server.h"
 #include "tools/monitor/prometheus.h"
 
@@ -15,17 +16,19 @@ Task<Result<>> RunMonitor(Session& session, const Config& config, MonitorOptions
   server.SetDocument("/page.css", "text/css; charset=utf-8", kPageCss);
   server.SetDocument("/page.js", "text/javascript; charset=utf-8", kPageJavaScript);
   ChartHistory history;
+  CO_ASSIGN_OR_RETURN(HealSummary earlier, co_await FetchHealSummary(session));
+  ClusterActivity activity(session, std::chrono::seconds(options.poll_interval_seconds));
   const auto publish = [&](const HealSummary& summary) {
     Report report = MakeStatusReport(config, summary);
+    activity.AddToReport(report);
     report["time_ms"] = session.scheduler.GetWallTime() / std::micro::den;
     report["poll_interval_seconds"] = options.poll_interval_seconds;
     report["history"] = history.GetPoints();
     server.SetDocument("/status.json", "application/json", SerializeReport(report));
     server.SetDocument("/metrics", "text/plain; version=0.0.4; charset=utf-8",
-                       FormatMetrics(config, summary));
+                       FormatMetrics(config, summary, activity));
   };
 
-  CO_ASSIGN_OR_RETURN(HealSummary earlier, co_await FetchHealSummary(session));
   publish(earlier);
   CO_ASSIGN_OR_RETURN(const uint16_t port, server.Listen(options.listen_address));
   spdlog::info("serving the status page and /metrics at http://{}:{}/",

@@ -125,13 +125,50 @@ void AddSpareMetrics(MetricList& metrics, const HealSummary& summary) {
   }
 }
 
+void AddRebalanceMetrics(MetricList& metrics, const RebalanceStatus& status) {
+  metrics.Add("rebalance_done", "1 if no set is joining, and no slot is left to move or release.", {},
+              status.IsDone());
+  metrics.Add("rebalance_paused", "1 while the rebalance is paused.", {}, status.is_paused);
+  for (const SetProgress& set : status.sets) {
+    const Labels labels = {{"set", std::to_string(set.set_index)}};
+    metrics.Add("set_target_slots", "Slots that the set will own after the rebalance.", labels,
+                set.target_slot_count);
+    if (!set.moves) continue;
+    metrics.Add("set_slots_to_move", "Slots that have yet to leave the set.", labels,
+                set.moves->slots_to_move);
+    metrics.Add("set_slots_to_release", "Moved slots whose data the set still stores.", labels,
+                set.moves->slots_to_release);
+    metrics.Add("set_unmoved_bytes", "Estimate of the file data that has yet to leave the set.", labels,
+                set.EstimateBytesToMove());
+    metrics.Add("set_moved_bytes_total", "Data that has left the set.", labels, set.moves->moved_bytes);
+  }
+}
+
+// Prometheus rejects a whole scrape that has invalid UTF-8.
+std::string MakePathLabel(const std::string& path) {
+  return Report::parse(SerializeReport(path)) == path ? path : fmt::format("{:?}", path);
+}
+
+void AddProjectMetrics(MetricList& metrics, const ProjectReport& project) {
+  const Labels labels = {{"path", MakePathLabel(project.path)}};
+  metrics.Add("project_used_bytes", "File data of the project.", labels, project.usage.used_bytes);
+  metrics.Add("project_files", "Files and directories of the project.", labels,
+              project.usage.file_count + project.usage.directory_count);
+  metrics.Add("project_trash_bytes", "File data in the project's trash.", labels, project.usage.trash_bytes);
+  if (project.settings.max_bytes != 0)
+    metrics.Add("project_max_bytes", "The project's quota of file data.", labels, project.settings.max_bytes);
+  if (project.settings.max_files != 0)
+    metrics.Add("project_max_files", "The project's quota of files.", labels, project.settings.max_files);
+}
+
 }  // namespace
 
-std::string FormatMetrics(const Config& config, const HealSummary& summary) {
+std::string FormatMetrics(const Config& config, const HealSummary& summary, const ClusterActivity& activity) {
   MetricList metrics;
   const Assessment assessment = AssessHealth(summary);
-  for (size_t index = 0; index < summary.sets.size(); ++index) {
+  for (const size_t index : summary.ListSetIndexes()) {
     const Labels labels = {{"set", std::to_string(index)}};
+    metrics.Add("set_slots", "Slots that the set owns.", labels, activity.GetSlotCount(index));
     metrics.Add("set_health", "0 healthy, 1 degraded, 2 unavailable, 3 full.", labels,
                 kHealthValues[static_cast<size_t>(assessment.set_healths[index])]);
     metrics.Add("set_voting_servers", "Members of the set that vote.", labels,
@@ -146,7 +183,7 @@ std::string FormatMetrics(const Config& config, const HealSummary& summary) {
       metrics.Add("set_free_bytes", "Space that writes can still use.", labels, capacity->free_bytes);
     }
   }
-  for (size_t index = 0; index < summary.servers.size(); ++index) {
+  for (const size_t index : summary.ListMemberIndexes()) {
     const ServerBacklog& server = summary.servers[index];
     const Labels labels = {{"set", std::to_string(index / kReplicaCount)},
                            {"server", std::to_string(server.server_index)}};
@@ -176,6 +213,11 @@ std::string FormatMetrics(const Config& config, const HealSummary& summary) {
     if (server.status) AddStatusMetrics(metrics, labels, *server.status);
   }
   AddSpareMetrics(metrics, summary);
+  if (const auto& rebalance = activity.GetRebalance(); rebalance && *rebalance)
+    AddRebalanceMetrics(metrics, **rebalance);
+  if (const auto& projects = activity.GetProjects(); projects && *projects) {
+    for (const ProjectReport& project : **projects) AddProjectMetrics(metrics, project);
+  }
   return std::move(metrics).Serialize();
 }
 

@@ -5,9 +5,10 @@
 
 #include "config/config.h"
 #include "tools/admin/heal_summary.h"
+#include "tools/monitor/cluster_activity.h"
 
 namespace mendfs {
 
-std::string FormatMetrics(const Config& config, const HealSummary& summary);
+std::string FormatMetrics(const Config& config, const HealSummary& summary, const ClusterActivity& activity);
 
 }  // namespace mendfs

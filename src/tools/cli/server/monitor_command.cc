@@ -23,7 +23,8 @@ void AddMonitorCommand(CLI::App& app) {
   CLI::App& monitor =
       *app.add_subcommand("monitor", "Serve the status page and the Prometheus metrics of the cluster");
   monitor.footer(
-      "Runs until SIGTERM or SIGINT. The page is read-only, has no login and shows no file names.");
+      "Runs until SIGTERM or SIGINT. The page is read-only, has no login, and shows host names and project "
+      "paths.");
   AddConfigOption(monitor, arguments->config_path);
   monitor.add_option("--listen", arguments->options.listen_address, "The HTTP address")
       ->type_name("HOST:PORT")

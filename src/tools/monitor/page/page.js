@@ -4,6 +4,7 @@ const REQUEST_TIMEOUT_MS = 5000;
 // The monitor's data counts as outdated once it has not changed for two of its polls and this long.
 const POLL_DELAY_LIMIT_MS = 8000;
 const MAX_LISTED_PROBLEM_COUNT = 8;
+const MAX_LISTED_PROJECT_COUNT = 50;
 const PLOT = {left: 48, rightMargin: 8, top: 8, bottom: 148};
 const HEALTHS = ["unavailable", "full", "degraded", "healthy"];
 
@@ -42,7 +43,8 @@ function formatBytes(byteCount) {
 }
 
 const formatSeconds = (seconds) => seconds < 120 ? `${Math.ceil(seconds)} s` : `${Math.ceil(seconds / 60)} min`;
-const getMembers = (setIndex) => report.servers.slice(3 * setIndex, 3 * setIndex + 3);
+const getMembers = (setIndex) => report.servers.filter((server) => server.set === setIndex);
+const formatCount = (count) => count.toLocaleString("en");
 
 // Returns the class of the server's symbol and its text.
 function describeServer(server) {
@@ -67,15 +69,69 @@ function listServerCells(server) {
 }
 
 // The rows and cells are kept, so that one changing figure does not clear a selected address.
-function renderMembers(set) {
-  setText("selection", `Set ${set.index}: ${set.health}`);
-  const body = getElement("members");
-  const labels = [...document.querySelectorAll("th")].map((heading) => heading.textContent);
-  getMembers(set.index).forEach((server, rowIndex) => {
+function renderRows(id, rows) {
+  const body = getElement(id);
+  const labels = [...body.parentElement.querySelectorAll("th")].map((heading) => heading.textContent);
+  while (body.rows.length > rows.length) body.lastChild.remove();
+  rows.forEach((texts, rowIndex) => {
     const row = body.rows[rowIndex] ?? body.appendChild(
       createElement("tr", {}, ...labels.map((label) => createElement("td", {"data-label": label}))));
-    listServerCells(server).forEach((text, columnIndex) => setChildren(row.cells[columnIndex], text));
+    texts.forEach((text, columnIndex) => setChildren(row.cells[columnIndex], text));
   });
+}
+
+function renderMembers(set) {
+  setText("selection", `Set ${set.index}: ${set.health}, ${formatCount(set.slot_count)} slots${set.state === "active" ? "" : `, ${set.state}`}`);
+  renderRows("members", getMembers(set.index).map(listServerCells));
+}
+
+// For a part of the report that is polled separately. It is null before its first poll.
+const describePolled = (part, describe) => !part ? "Loading." : part.error ? `Unknown: ${part.error}` : describe(part);
+
+function renderClients() {
+  const {top} = report;
+  setText("client-summary", describePolled(top, () =>
+    `Active hosts: ${formatCount(top.active_host_count)}. Requests: ${formatNumber(top.requests_per_second)}/s.` +
+    (top.sampled_server_count < top.server_count ? ` The rates cover only ${top.sampled_server_count} of ${top.server_count} servers.` : "")));
+  renderRows("clients", (top?.clients ?? []).map((client) => [
+    client.host, `${formatNumber(client.requests_per_second)}/s`,
+    `${Math.round(100 * client.requests_per_second / (top.requests_per_second || 1))}%`, `${formatNumber(client.writes_per_second)}/s`,
+    `${formatBytes(client.sent_bytes_per_second)}/s`, `${formatBytes(client.received_bytes_per_second)}/s`,
+    client.versions.join(", "), client.address,
+  ]));
+}
+
+const formatQuota = (usage, limit, format) => limit === null ? "–" : `${format(limit)} (${Math.floor(100 * usage / limit)}% used)`;
+
+function renderProjects() {
+  const projects = report.usage?.projects?.toSorted((first, second) => second.used_bytes - first.used_bytes) ?? [];
+  setText("project-summary", describePolled(report.usage, () =>
+    projects.length === 0 ? "None. The command mendfs project set creates one." :
+    projects.length > MAX_LISTED_PROJECT_COUNT ? `The ${MAX_LISTED_PROJECT_COUNT} largest of ${formatCount(projects.length)}.` : ""));
+  renderRows("projects", projects.slice(0, MAX_LISTED_PROJECT_COUNT).map((project) => [
+    project.path + (project.is_complete ? "" : " (not fully counted)"),
+    formatBytes(project.used_bytes), formatQuota(project.used_bytes, project.max_bytes, formatBytes),
+    formatCount(project.file_count + project.directory_count), formatQuota(project.file_count + project.directory_count, project.max_files, formatCount),
+    formatBytes(project.trash_bytes),
+  ]));
+}
+
+// Lists only the sets that have something left to do.
+function renderRebalance() {
+  const {rebalance} = report;
+  getElement("rebalance-section").hidden = !rebalance || Boolean(rebalance.is_done);
+  setText("rebalance", describePolled(rebalance, () =>
+    `${formatCount(rebalance.slots_to_move)} slots with about ${formatBytes(rebalance.bytes_to_move)} to move, and ` +
+    `${formatCount(rebalance.slots_to_release)} to release. Remaining: ${formatIfKnown(rebalance.remaining_seconds, formatSeconds)}.`));
+  setList("obstacles", rebalance?.obstacles?.slice(0, MAX_LISTED_PROBLEM_COUNT) ?? []);
+  renderRows("moves", (rebalance?.sets ?? [])
+    .filter((set) => set.state !== "active" || set.slot_count !== set.target_slot_count || set.slots_to_move + set.slots_to_release > 0)
+    .map((set) => [
+      String(set.index), set.state,
+      ...[set.slot_count, set.target_slot_count, set.slots_to_move, set.moving_count, set.slots_to_release]
+        .map((count) => formatIfKnown(count, formatCount)),
+      formatIfKnown(set.data_bytes, formatBytes),
+    ]));
 }
 
 // The buttons are kept across refreshes, so that the keyboard focus stays. A new worst set ends a selection.
@@ -84,11 +140,11 @@ function renderSets() {
   const key = `${worstSet.index} ${worstSet.health}`;
   if (key !== worstSetKey && worstSet.health !== "healthy") selectedSetIndex = undefined;
   worstSetKey = key;
-  const shownSet = report.sets[selectedSetIndex] ?? worstSet;
+  const shownSet = report.sets.find((set) => set.index === selectedSetIndex) ?? worstSet;
   const grid = getElement("sets");
   while (grid.children.length > report.sets.length) grid.lastChild.remove();
-  for (const set of report.sets) {
-    const button = grid.children[set.index] ?? grid.appendChild(createElement("button", {}));
+  for (const [buttonIndex, set] of report.sets.entries()) {
+    const button = grid.children[buttonIndex] ?? grid.appendChild(createElement("button", {}));
     const title = getMembers(set.index).map((server) => `server ${server.index}, ${server.address}: ${describeServer(server)[1]}`);
     fillElement(button, {class: set.health, "aria-pressed": set === shownSet, title: title.join("\n"),
                          "aria-label": `set ${set.index}: ${set.health}`}, []);
@@ -152,10 +208,13 @@ function renderReport() {
   setText("spares", `${report.free_spare_count} of ${report.spares.length}`);
   setText("capacity", formatIfKnown(report.capacity_bytes, (capacity) =>
     `${formatBytes(report.free_bytes)} of ${formatBytes(capacity)} (${Math.floor(100 * report.free_bytes / Math.max(capacity, 1))}%)`));
-  setText("pending", formatIfKnown(report.repair_count, (count) => count.toLocaleString("en")));
+  setText("pending", formatIfKnown(report.repair_count, formatCount));
   setText("single-copy", formatIfKnown(report.single_copy_bytes, formatBytes));
   renderProblems();
+  renderRebalance();
   renderSets();
+  renderClients();
+  renderProjects();
   renderChart("backlog", ["lagging_count", "pending_count"], 10);
   renderChart("latency", ["write_p99_ms", "write_p50_ms", "read_p99_ms"], 1);
 }
