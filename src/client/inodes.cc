@@ -105,6 +105,15 @@ Attributes MakeAttributes(FileId file_id, const Inode& inode) {
           .change_time = inode.change_time};
 }
 
+void CopyInodeAttributes(const Inode& source, Inode& inode) {
+  inode.mode = source.mode;
+  inode.user_id = source.user_id;
+  inode.group_id = source.group_id;
+  inode.access_time = source.access_time;
+  inode.modification_time = source.modification_time;
+  inode.extended_attributes = source.extended_attributes;
+}
+
 Result<> CheckRegularFile(const Inode& inode) {
   if (inode.size > kMaxFileBytes) return MakeError(EIO, "the file has the invalid size {}", inode.size);
   if (S_ISREG(inode.mode)) return {};

@@ -28,6 +28,9 @@ inline Inode& ModifyInode(Proposal& proposal) { return std::get<Inode>(proposal.
 // The attributes of a directory omit the times of its shards.
 Attributes MakeAttributes(FileId file_id, const Inode& inode);
 
+// Copies the owner, the group, the mode, the access and modification times, and the extended attributes.
+void CopyInodeAttributes(const Inode& source, Inode& inode);
+
 // Fails with EISDIR or EINVAL.
 Result<> CheckRegularFile(const Inode& inode);
 

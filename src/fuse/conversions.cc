@@ -1,25 +1,10 @@
 #include "fuse/conversions.h"
 
 #include <algorithm>
-#include <chrono>
+
+#include "base/time_conversion.h"
 
 namespace mendfs::fuse {
-namespace {
-
-constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
-
-timespec ConvertToTimespec(WallTime time) {
-  const std::chrono::nanoseconds total(time);
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(total);
-  return {.tv_sec = seconds.count(), .tv_nsec = (total - seconds).count()};
-}
-
-WallTime ConvertToWallTime(const timespec& time) {
-  constexpr int64_t kMaxSeconds = (INT64_MAX / kNanosecondsPerSecond) - 1;
-  return (std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond) + time.tv_nsec;
-}
-
-}  // namespace
 
 struct stat ConvertToStat(const Attributes& attributes) {
   struct stat status = {};

@@ -56,15 +56,6 @@ std::optional<Intent> PredictRename(Session& session, const Location& location, 
   return Intent{session.proposer.MakeOperationId(), std::move(commit_key)};
 }
 
-void CopyAttributes(const Inode& source, Inode& inode) {
-  inode.mode = source.mode;
-  inode.user_id = source.user_id;
-  inode.group_id = source.group_id;
-  inode.access_time = source.access_time;
-  inode.modification_time = source.modification_time;
-  inode.extended_attributes = source.extended_attributes;
-}
-
 // An existing name gives EEXIST rather than EDQUOT, so that `mkdir -p` and O_CREAT work in a full project.
 Task<Result<>> ChargeNewFile(Session& session, const Key& key, const Inode& directory,
                              std::optional<Link>* existing_link) {
@@ -102,7 +93,7 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
   if (const size_t set_index = session.cluster.GetSetIndexOfSlot(file_slot);
       set_index != session.cluster.map.GetInitialSetIndex(file_slot))
     creation.ballot_set_index = set_index;
-  if (file.attributes != nullptr) CopyAttributes(*file.attributes, creation.inode);
+  if (file.attributes != nullptr) CopyInodeAttributes(*file.attributes, creation.inode);
   if (location.directory_id == kRootId && location.name == kRegistryName) creation.inode.project_id = 0;
   creation.inode.link_ids = {link.id};
   creation.inode.device = file.device;

@@ -1,4 +1,6 @@
 // Writes a file as an orphan and then links it. A small file takes two rounds to disk.
+#include <array>
+
 #include "base/task_group.h"
 #include "client/data/extent_edits.h"
 #include "client/operations.h"
@@ -18,31 +20,41 @@ constexpr int kMaxAttemptCount = 3;
 // Cuts the content into chunks of at most one blob.
 class ChunkReader {
  public:
-  explicit ChunkReader(const ContentSource& read_content) : read_content_(read_content) {}
+  ChunkReader(const ContentSource& read_content, const FileCopy* copy)
+      : read_content_(read_content), copy_(copy) {}
 
   // Returns an empty chunk at the end.
   Task<Result<Buffer>> ReadChunk() {
     if (rest_.GetSize() == 0) {
       CO_ASSIGN_OR_RETURN(rest_, co_await read_content_());
+      if (copy_ != nullptr) next_offset_ = copy_->offset;
+      if (next_offset_ > kMaxFileBytes - rest_.GetSize()) co_return MakeError(EFBIG);
     }
     Buffer chunk = rest_.Slice(0, kMaxAtomicBytes);
     rest_ = rest_.Slice(chunk.GetSize());
+    chunk_offset_ = std::exchange(next_offset_, next_offset_ + chunk.GetSize());
     co_return chunk;
   }
 
+  // Of the latest chunk. At the end, it is the file's size.
+  uint64_t GetChunkOffset() const { return chunk_offset_; }
+
  private:
   const ContentSource& read_content_;
+  const FileCopy* copy_;
   Buffer rest_;
+  uint64_t chunk_offset_ = 0;
+  uint64_t next_offset_ = 0;
 };
 
 // The chunks of the first accept. If they are the whole content, an attempt can be repeated.
 struct FirstChunks {
   std::vector<Buffer> chunks;
+  std::array<uint64_t, kFirstAcceptChunkCount + 1> offsets{};  // Also of what follows the chunks.
   bool is_complete = false;
 };
 
-Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileId file_id, Buffer chunk,
-                                    uint64_t& size) {
+Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileId file_id, Buffer chunk) {
   const Credentials root;  // Keeps the setuid and setgid bits.
   TaskGroup writes(session.scheduler);
   Result<> result;
@@ -52,7 +64,7 @@ Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileI
     if (!written) result = tl::unexpected(written.error());
   };
   while (result && chunk.GetSize() > 0) {
-    writes.Spawn(write_chunk(std::exchange(size, size + chunk.GetSize()), chunk));
+    writes.Spawn(write_chunk(reader.GetChunkOffset(), chunk));
     co_await writes.WaitUntilBelow(kMaxConcurrentWrites);
     const Result<Buffer> next_chunk = co_await reader.ReadChunk();
     if (!next_chunk) result = tl::unexpected(next_chunk.error());
@@ -74,14 +86,15 @@ Task<Result<>> OpenDestination(Session& session, const Credentials& credentials,
 Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& credentials,
                                       const Location& location, uint32_t permissions, RenameMode mode,
                                       const ContentSource& read_content, const LocationSource& resolve_again,
-                                      FirstChunks& first) {
+                                      const FileCopy* copy, FirstChunks& first) {
   LinkRequest request{.mode = mode, .is_first_link = true};
   CO_RETURN_IF_ERROR(co_await OpenDestination(session, credentials, location, request));
 
-  ChunkReader reader(read_content);
+  ChunkReader reader(read_content, copy);
   Buffer chunk;
   while (!first.is_complete) {
     CO_ASSIGN_OR_RETURN(chunk, co_await reader.ReadChunk());
+    first.offsets[first.chunks.size()] = reader.GetChunkOffset();
     first.is_complete = chunk.GetSize() == 0;
     if (first.is_complete || first.chunks.size() == kFirstAcceptChunkCount) break;
     first.chunks.push_back(chunk);
@@ -106,7 +119,10 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     RETURN_IF_ERROR(proposal.RequireSpace());
     proposal.Modify().content = MakeInode(credentials, *request.directory, S_IFREG | (permissions & ALLPERMS),
                                           session.scheduler.GetWallTime());
-    for (const Buffer& bytes : first.chunks) AddDataEdit(proposal, ModifyInode(proposal).size, bytes);
+    if (copy != nullptr) CopyInodeAttributes(copy->attributes, ModifyInode(proposal));
+    for (size_t index = 0; index < first.chunks.size(); ++index)
+      AddDataEdit(proposal, first.offsets[index], first.chunks[index]);
+    ModifyInode(proposal).size = first.offsets[first.chunks.size()];
     if (is_complete) link = AnnounceLink(session, proposal, request);
     attributes = MakeAttributes(request.file_id, ModifyInode(proposal));
     return {};
@@ -125,8 +141,12 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
   CO_RETURN_IF_ERROR(
       MarkNotApplied(co_await session.file_ids.PlaceFile(GetSlot(request.entry_key), 1, store_file)));
   if (!is_complete) {
-    CO_RETURN_IF_ERROR(
-        co_await WriteRemainingChunks(session, reader, request.file_id, chunk, attributes.size));
+    CO_RETURN_IF_ERROR(co_await WriteRemainingChunks(session, reader, request.file_id, chunk));
+    if (copy != nullptr) {
+      const AttributeChanges changes{.size = reader.GetChunkOffset(),
+                                     .modification_time = copy->attributes.modification_time};
+      CO_RETURN_IF_ERROR(MarkNotApplied(co_await SetAttributes(session, {}, request.file_id, changes)));
+    }
     CO_ASSIGN_OR_RETURN(attributes, co_await GetAttributes(session, request.file_id));
     CO_RETURN_IF_ERROR(co_await link_permit.Acquire(kMaxConcurrentLinks));
   }
@@ -150,12 +170,13 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
 
 Task<Result<Attributes>> PublishFile(Session& session, const Credentials& credentials,
                                      const Location& location, uint32_t permissions, RenameMode mode,
-                                     const ContentSource& read_content, LocationSource resolve_again) {
+                                     const ContentSource& read_content, LocationSource resolve_again,
+                                     const FileCopy* copy) {
   FirstChunks first;
   int attempt_count = 0;
   do {
     Result<Attributes> result = co_await WriteAndLink(session, credentials, location, permissions, mode,
-                                                      read_content, resolve_again, first);
+                                                      read_content, resolve_again, copy, first);
     if (!HasErrorCode(result, ESTALE)) co_return result;
   } while (first.is_complete && ++attempt_count < kMaxAttemptCount);
   co_return MakeError(EROFS, "the unnamed file expired while this client could not reach its replica set");

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 # The commands that need no server code. The static client links them too.
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc archive/*.cc)
 add_library(mendfs_commands OBJECT ${sources})
 target_link_libraries(mendfs_commands PUBLIC mendfs_admin mendfs_config mendfs_fuse mendfs_runtime CLI11::CLI11
                       absl::time)

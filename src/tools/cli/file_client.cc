@@ -9,8 +9,6 @@
 namespace mendfs {
 namespace {
 
-constexpr size_t kWorkerCount = 8;
-
 Task<> ShowProgress(const FileClient& client) {
   Scheduler& scheduler = client.session.scheduler;
   const TimePoint start_time = scheduler.GetTime();
@@ -25,7 +23,7 @@ Task<> ShowProgress(const FileClient& client) {
     if (client.total_bytes > 0) {
       line.Draw(bytes / static_cast<double>(client.total_bytes), rate);
     } else {
-      line.Draw(fmt::format("{} files{}", client.file_count, bytes > 0 ? ", " + rate : ""));
+      line.Draw(fmt::format("{} files{}", client.file_count.load(), bytes > 0 ? ", " + rate : ""));
     }
   }
 }
@@ -33,10 +31,10 @@ Task<> ShowProgress(const FileClient& client) {
 Result<> RunFileAction(const std::filesystem::path& config_path, Role role,
                        const std::function<Task<Result<>>(FileClient&)>& action) {
   ASSIGN_OR_RETURN(const auto connection, CommandClient::Connect(config_path, role));
-  WorkerPool workers(connection->loop, kWorkerCount);
-  FileClient client{connection->session, workers, {geteuid(), getegid(), [](uint32_t group_id) {
-                                                     return group_member(group_id) != 0;
-                                                   }}};
+  WorkerPool workers(connection->loop, kFileWorkerCount);
+  FileClient client{*connection, connection->session, workers, {geteuid(), getegid(), [](uint32_t group_id) {
+                                                                  return group_member(group_id) != 0;
+                                                                }}};
   TaskScope progress;
   progress.Spawn(ShowProgress(client));
   Result<> result = connection->loop.RunUntilComplete(action(client));
@@ -100,6 +98,19 @@ Task<Result<>> VisitDirectory(FileClient& client, FileId directory_id,
     if (entries.empty()) co_return {};
     CO_RETURN_IF_ERROR(co_await visit(std::move(entries)));
   }
+}
+
+Task<Result<Attributes>> CreateOrReplace(FileClient& client, const Location& location,
+                                         std::function<Task<Result<Attributes>>(const Location&)> create) {
+  Result<Attributes> created = co_await create(location);
+  if (!HasErrorCode(created, EEXIST)) co_return created;
+  const Location temporary{location.directory_id, MakeTemporaryName()};
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await create(temporary));
+  const Result<> renamed =
+      co_await Rename(client.session, client.credentials, temporary, location, RenameMode::kReplace);
+  if (!renamed) std::ignore = co_await Unlink(client.session, client.credentials, temporary);
+  CO_RETURN_IF_ERROR(renamed);
+  co_return attributes;
 }
 
 std::string MakeTemporaryName() {

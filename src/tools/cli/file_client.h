@@ -1,6 +1,7 @@
 // What the commands that work on files without a mount share.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -19,6 +20,10 @@ namespace mendfs {
 // files.
 inline constexpr uint32_t kCopiedDirectoryBits = ACCESSPERMS | S_ISVTX;
 
+inline constexpr size_t kFileWorkerCount = 8;
+
+struct CommandClient;
+
 struct FileClient {
   // Returns job(), which runs off the event loop: a slow disk or pipe must not stop the renewals that keep
   // open files alive. REQUIRES: the task is not cancelled.
@@ -29,13 +34,14 @@ struct FileClient {
     co_return std::move(*output);
   }
 
+  CommandClient& connection;
   Session& session;
   WorkerPool& workers;
   Credentials credentials;  // Of this process.
 
   // A command that adds to these shows its progress once it has run for a while.
-  uint64_t file_count = 0;
-  uint64_t transferred_bytes = 0;
+  std::atomic<uint64_t> file_count = 0;
+  std::atomic<uint64_t> transferred_bytes = 0;
   uint64_t total_bytes = 0;  // 0 if unknown.
 };
 
@@ -65,6 +71,10 @@ Task<Result<std::string>> ResolveDestination(FileClient& client, const std::stri
 // Calls `visit` with each page of the listing. Checks the read permission.
 Task<Result<>> VisitDirectory(FileClient& client, FileId directory_id,
                               std::function<Task<Result<>>(std::vector<DirectoryEntry>)> visit);
+
+// Calls `create` for `location`. If that name exists, calls it for a temporary one, which then replaces it.
+Task<Result<Attributes>> CreateOrReplace(FileClient& client, const Location& location,
+                                         std::function<Task<Result<Attributes>>(const Location&)> create);
 
 // A random hidden name, under which a copy is completed.
 std::string MakeTemporaryName();

@@ -7,6 +7,7 @@
 
 #include "base/task_group.h"
 #include "client/transaction/entries.h"
+#include "tools/cli/archive/archive_download.h"
 #include "tools/cli/file_client.h"
 #include "tools/cli/local_destination.h"
 
@@ -23,6 +24,7 @@ struct GetArguments {
   std::string source;
   fs::path destination = ".";
   bool is_recursive = false;
+  bool is_archive = false;
 };
 
 // The directories from the command's source down to one in its tree.
@@ -247,10 +249,17 @@ void AddGetCommand(CLI::App& app) {
   CLI::App& get = *app.add_subcommand("get", "Copy a file out of the file system, without a mount");
   get.footer("Each file appears atomically and complete. A device, a FIFO or - is written directly.");
   get.add_option("SOURCE", arguments->source, "A path from the root of the file system")->required();
-  get.add_option("DESTINATION", arguments->destination,
-                 "A local path or directory, or - for the standard output; default: .");
+  CLI::Option* const destination_option =
+      get.add_option("DESTINATION", arguments->destination,
+                     "A local path or directory, or - for the standard output; default: .");
   get.add_flag("-r,--recursive", arguments->is_recursive, "Copy a directory with its contents");
+  get.add_flag("-a,--archive", arguments->is_archive,
+               "Keep owners, times, links, holes and extended attributes, and skip unchanged files. For a "
+               "directory, DESTINATION itself becomes the copy")
+      ->needs(destination_option);
   SetFileAction(get, [arguments](FileClient& client) -> Task<Result<>> {
+    if (arguments->is_archive)
+      co_return co_await DownloadArchive(client, arguments->source, arguments->destination);
     std::optional<LocalLocation> tree_location;
     co_return AddPath(arguments->source, co_await RetryWhileStale(arguments->source, [&] {
                         return GetPath(client, *arguments, tree_location);

@@ -18,10 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string GetDescriptorPath(const LocalFile& file) {
-  return fmt::format("/proc/self/fd/{}", file.GetDescriptor());
-}
-
 Result<LocalLocation> OpenParentDirectory(const fs::path& path) {
   const fs::path parent = (path.has_filename() ? path : path.parent_path()).parent_path();
   ASSIGN_OR_RETURN(LocalFile directory,
@@ -70,7 +66,7 @@ Result<> CheckReplaceable(const LocalLocation& location, const struct stat& stat
 Result<> CopyAccessControlList(const LocalLocation& location, const LocalFile& file) {
   constexpr const char* kName = "system.posix_acl_access";
   std::string value(XATTR_SIZE_MAX, '\0');
-  const std::string path = GetDescriptorPath(location.directory) + "/" + location.name;
+  const std::string path = location.directory.GetDescriptorPath() + "/" + location.name;
   const ssize_t size = lgetxattr(path.c_str(), kName, value.data(), value.size());
   if (size >= 0) return file.CheckCall(fsetxattr(file.GetDescriptor(), kName, value.data(), size, 0));
   if (errno == ENODATA) fremovexattr(file.GetDescriptor(), kName);
@@ -107,7 +103,7 @@ Result<LocalLocation> ResolveLocalDestination(const fs::path& path, const std::s
   std::error_code error;
   if (!is_symlink(path, error)) return OpenParentDirectory(path);
   // Unlike a walk in user space, the kernel's open has applied fs.protected_symlinks.
-  const fs::path target = fs::read_symlink(GetDescriptorPath(*existing), error);
+  const fs::path target = fs::read_symlink(existing->GetDescriptorPath(), error);
   if (error) return tl::unexpected(AddPath(path, Error{error.value()}));
   return OpenParentDirectory(target);
 }
@@ -131,16 +127,30 @@ Result<std::optional<LocalFile>> OpenStreamDestination(const fs::path& path) {
   return LocalFile::OpenArgument(path, O_WRONLY | O_APPEND);
 }
 
-Result<> InstallSymlink(const LocalLocation& location, const std::string& target) {
-  const LocalFile& directory = location.directory;
-  RETURN_IF_ERROR(directory.FindEntry(location.name));  // Validates the name.
-  if (target.find('\0') != std::string::npos) return MakeError(EINVAL, "invalid link target {:?}", target);
+Result<> InstallEntry(const LocalLocation& location,
+                      const std::function<Result<>(const std::string& name)>& create) {
+  RETURN_IF_ERROR(location.directory.FindEntry(location.name));  // Validates the name.
   const std::string temporary_name = MakeTemporaryName();
-  RETURN_IF_ERROR(directory.CheckCall(
-      symlinkat(target.c_str(), directory.GetDescriptor(), temporary_name.c_str()), location.name));
-  Result<> result = RenameOnto(location, temporary_name);
-  if (!result) unlinkat(directory.GetDescriptor(), temporary_name.c_str(), 0);
+  Result<> result = create(temporary_name);
+  if (result) result = RenameOnto(location, temporary_name);
+  if (!result) unlinkat(location.directory.GetDescriptor(), temporary_name.c_str(), 0);
   return result;
+}
+
+Result<> InstallSymlink(const LocalLocation& location, const std::string& target) {
+  if (target.find('\0') != std::string::npos) return MakeError(EINVAL, "invalid link target {:?}", target);
+  const LocalFile& directory = location.directory;
+  return InstallEntry(location, [&](const std::string& name) {
+    return directory.CheckCall(symlinkat(target.c_str(), directory.GetDescriptor(), name.c_str()),
+                               location.name);
+  });
+}
+
+Result<std::shared_ptr<PendingFile>> PendingFile::CreatePrivate(LocalLocation location) {
+  RETURN_IF_ERROR(location.directory.CheckName(location.name));
+  auto pending = std::make_shared<PendingFile>(std::move(location));
+  RETURN_IF_ERROR(pending->OpenTemporaryFile(S_IRUSR | S_IWUSR));
+  return pending;
 }
 
 Result<std::shared_ptr<PendingFile>> PendingFile::Create(LocalLocation location, const Attributes& source) {
@@ -160,7 +170,7 @@ PendingFile::~PendingFile() {
 Result<> PendingFile::OpenTemporaryFile(mode_t permissions) {
   const LocalFile& directory = location_.directory;
   const Result<LocalFile> unnamed = directory.OpenEntry(".", O_WRONLY | O_TMPFILE, permissions);
-  if (unnamed && access(GetDescriptorPath(*unnamed).c_str(), F_OK) == 0) {
+  if (unnamed && access(unnamed->GetDescriptorPath().c_str(), F_OK) == 0) {
     file_ = *unnamed;
     return {};
   }
@@ -176,7 +186,7 @@ Result<> PendingFile::Commit() {
   if (temporary_name_.empty()) {
     const auto link_as = [&](const std::string& name) {
       const LocalFile& directory = location_.directory;
-      const std::string path = GetDescriptorPath(file_);
+      const std::string path = file_.GetDescriptorPath();
       return directory.CheckCall(
           linkat(AT_FDCWD, path.c_str(), directory.GetDescriptor(), name.c_str(), AT_SYMLINK_FOLLOW),
           location_.name);

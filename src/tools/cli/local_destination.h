@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,7 +23,9 @@ Result<LocalLocation> ResolveLocalDestination(const std::filesystem::path& path,
 // Opens `path` if it is "-", a device, a FIFO or a link to a descriptor, such as /dev/stdout.
 Result<std::optional<LocalFile>> OpenStreamDestination(const std::filesystem::path& path);
 
-// Atomically replaces anything but a directory.
+// Atomically replaces anything but a directory by the entry that `create` makes under a temporary name.
+Result<> InstallEntry(const LocalLocation& location,
+                      const std::function<Result<>(const std::string& name)>& create);
 Result<> InstallSymlink(const LocalLocation& location, const std::string& target);
 
 // A regular file that gets its name at Commit. Destruction before that leaves the destination as it was.
@@ -31,6 +34,9 @@ class PendingFile {
   // Fails unless `location` is absent, or a writable regular file other than `source` on a mount.
   // As with cp, an existing file keeps its owner and permissions, and the umask applies to a new one.
   static Result<std::shared_ptr<PendingFile>> Create(LocalLocation location, const Attributes& source);
+
+  // Only the caller may access the file. It replaces anything but a directory.
+  static Result<std::shared_ptr<PendingFile>> CreatePrivate(LocalLocation location);
 
   explicit PendingFile(LocalLocation location) : location_(std::move(location)) {}
   PendingFile(const PendingFile&) = delete;

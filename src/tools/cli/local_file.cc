@@ -52,6 +52,12 @@ Result<LocalFile> LocalFile::Duplicate(int descriptor, std::string description) 
   return Adopt(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), path);
 }
 
+std::string LocalFile::GetDescriptorPath() const { return fmt::format("/proc/self/fd/{}", GetDescriptor()); }
+
+Result<LocalFile> LocalFile::Reopen(int flags) const {
+  return Adopt(open(GetDescriptorPath().c_str(), flags | kCommonOpenFlags), GetPath());
+}
+
 Result<> LocalFile::CheckCall(int64_t return_value, const std::string& name) const {
   if (return_value >= 0) return {};
   const int code = errno;
@@ -74,6 +80,16 @@ Result<> LocalFile::Write(std::string_view bytes) const {
         {GetDescriptor(), POLLOUT}, [&] { return write(GetDescriptor(), bytes.data(), bytes.size()); });
     RETURN_IF_ERROR(CheckCall(count));
     bytes.remove_prefix(count);
+  }
+  return {};
+}
+
+Result<> LocalFile::WriteAt(uint64_t offset, std::string_view bytes) const {
+  for (size_t size = 0; size < bytes.size();) {
+    const ssize_t count =
+        pwrite(GetDescriptor(), &bytes[size], bytes.size() - size, static_cast<off_t>(offset + size));
+    RETURN_IF_ERROR(CheckCall(count));
+    size += count;
   }
   return {};
 }

@@ -28,6 +28,9 @@ class LocalFile {
   static Result<LocalFile> Duplicate(int descriptor, std::string description);
 
   int GetDescriptor() const { return state_->descriptor; }
+  // A path in /proc that leads to this very file, even if it is a symbolic link.
+  std::string GetDescriptorPath() const;
+  Result<LocalFile> Reopen(int flags) const;
   // For messages only.
   const std::filesystem::path& GetPath() const { return state_->path; }
   // As of the open.
@@ -36,6 +39,7 @@ class LocalFile {
   // Returns the byte count, which is short only at the end of the file.
   Result<size_t> Read(std::span<char> output) const;
   Result<> Write(std::string_view bytes) const;
+  Result<> WriteAt(uint64_t offset, std::string_view bytes) const;
   // Moves the offset back by `byte_count`.
   Result<> Rewind(uint64_t byte_count) const;
   // Fails with EIO if this is a regular file whose size or modification time has changed since the open.
@@ -43,6 +47,7 @@ class LocalFile {
   tl::unexpected<Error> MakeModifiedError() const;
 
   // The following need a directory, and fail with EINVAL unless `name` is a single component.
+  Result<> CheckName(const std::string& name) const;
   Result<std::vector<std::string>> ListNames() const;
   // Returns nothing if the name is absent.
   Result<std::optional<struct stat>> FindEntry(const std::string& name) const;
@@ -71,7 +76,6 @@ class LocalFile {
 
   // Takes errno as the cause if `descriptor` is negative.
   static Result<LocalFile> Adopt(int descriptor, const std::filesystem::path& path);
-  Result<> CheckName(const std::string& name) const;
 
   std::shared_ptr<const State> state_;
 };

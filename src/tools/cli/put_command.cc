@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/task_group.h"
+#include "tools/cli/archive/archive_upload.h"
 #include "tools/cli/file_client.h"
 #include "tools/cli/local_file.h"
 #include "tools/cli/source_reader.h"
@@ -20,6 +21,7 @@ struct PutArguments {
   fs::path source;
   std::string destination;
   bool is_recursive = false;
+  bool is_archive = false;
   bool keeps_existing = false;
 };
 
@@ -98,17 +100,13 @@ class Upload {
 
   Task<Result<>> PutSymlink(const std::string& target, const Destination& destination) {
     CO_ASSIGN_OR_RETURN(const Location location, co_await ConfirmDestination(destination));
-    Session& session = client_.session;
-    const Credentials& credentials = client_.credentials;
     const NewFile link{.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target};
-    const Result<Attributes> created = co_await Create(session, credentials, location, link);
-    if (!HasErrorCode(created, EEXIST) || mode_ != RenameMode::kReplace)
-      co_return created.map([](const Attributes& /*attributes*/) {});
-    const Location temporary{location.directory_id, MakeTemporaryName()};
-    CO_RETURN_IF_ERROR(co_await Create(session, credentials, temporary, link));
-    const Result<> renamed = co_await Rename(session, credentials, temporary, location, mode_);
-    if (!renamed) std::ignore = co_await Unlink(session, credentials, temporary);
-    co_return renamed;
+    const auto create = [&](const Location& name) {
+      return Create(client_.session, client_.credentials, name, link);
+    };
+    CO_RETURN_IF_ERROR(co_await (mode_ == RenameMode::kReplace ? CreateOrReplace(client_, location, create)
+                                                               : create(location)));
+    co_return {};
   }
 
   Task<Result<>> PutEntry(const LocalFile& source, const Destination& destination) {
@@ -196,12 +194,20 @@ void AddPutCommand(CLI::App& app) {
   const auto arguments = std::make_shared<PutArguments>();
   CLI::App& put = *app.add_subcommand("put", "Copy a local file into the file system, without a mount");
   put.footer(
-      "Each file appears atomically and complete. Permission bits are kept; owners and times are not.");
+      "Each file appears atomically and complete. Permission bits are kept; owners and times only with "
+      "--archive.");
   put.add_option("SOURCE", arguments->source, "A local path, or - for the standard input")->required();
   put.add_option("DESTINATION", arguments->destination, "The new path, or an existing directory")->required();
   put.add_flag("-r,--recursive", arguments->is_recursive, "Copy a directory with its contents");
-  put.add_flag("-n,--no-replace", arguments->keeps_existing, "Fail if a file exists");
-  SetFileAction(put, [arguments](FileClient& client) { return PutPath(client, *arguments); });
+  CLI::Option* const archive_flag =
+      put.add_flag("-a,--archive", arguments->is_archive,
+                   "Keep owners, times, links, holes and extended attributes, and skip unchanged files. For "
+                   "a directory, DESTINATION itself becomes the copy");
+  put.add_flag("-n,--no-replace", arguments->keeps_existing, "Fail if a file exists")->excludes(archive_flag);
+  SetFileAction(put, [arguments](FileClient& client) {
+    return arguments->is_archive ? UploadArchive(client, arguments->source, arguments->destination)
+                                 : PutPath(client, *arguments);
+  });
 }
 
 const CommandRegistration kPutRegistration(AddPutCommand);

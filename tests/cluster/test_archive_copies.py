@@ -1,0 +1,324 @@
+"""`put -a` and `get -a`."""
+
+import errno
+import hashlib
+import os
+import re
+import shutil
+import socket
+import stat
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from local_cluster import MENDFS_BINARY, get_error_code, run_command, run_until_exit, wait_until
+from operator_support import run_on_cluster
+from posix_support import MIB, switch_user
+
+USER_ID = 2001
+OTHER_ID = 2002
+OLD_TIME_NS = 1_234_567_890_123_456_789
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can set owners")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(set_count=2, mount_count=1)
+
+
+@pytest.fixture(params=["put", "get"])
+def copier(request, cluster, work_directory):
+    return Copier(request.param, cluster, work_directory)
+
+
+class Copier:
+    """Copies `source` to `destination`. One of these directories is local, and the other is on the mount."""
+
+    def __init__(self, command, cluster, work_directory):
+        parent = work_directory / "local"
+        parent.mkdir()
+        parent.chmod(0o777)
+        paths = [parent / "tree", cluster.mounts[0] / "tree"]
+        arguments = [paths[0], "/tree"]
+        if command == "get":
+            paths.reverse()
+            arguments.reverse()
+        self.source, self.destination = paths
+        self.source.mkdir()
+        self.cluster = cluster
+        self.command = [MENDFS_BINARY, command, "-a", "--config", cluster.config, *arguments]
+
+    def copy(self):
+        """Returns the counts of copied, updated and unchanged files."""
+        return parse_counts(run_command(*self.command))
+
+    def copy_as_user(self):
+        self.command[0] = shutil.copy(MENDFS_BINARY, self.cluster.directory.parent)
+        os.chown(self.cluster.directory / "client.key", USER_ID, USER_ID)
+        self.cluster.directory.chmod(0o755)
+        return run_command("setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--groups=3000",
+                           *self.command, check=False)
+
+    def check_copy(self):
+        assert describe_tree(self.destination) == describe_tree(self.source)
+
+
+def parse_counts(result):
+    pattern = r"Files: (\d+) copied \(.*\), (\d+) with new metadata, (\d+) unchanged.\n"
+    return tuple(map(int, re.fullmatch(pattern, result.stdout).groups()))
+
+
+def list_extents(path):
+    """Returns the offset, the length and the hash of each range of data."""
+    extents = []
+    with path.open("rb", buffering=0) as file:
+        end = 0
+        while get_error_code(lambda: file.seek(end, os.SEEK_DATA)) != errno.ENXIO:
+            offset = file.tell()
+            end = file.seek(offset, os.SEEK_HOLE)
+            extents.append((offset, end - offset,
+                            hashlib.sha256(os.pread(file.fileno(), end - offset, offset)).hexdigest()))
+    return extents
+
+
+def describe_tree(root):
+    descriptions = {}
+    first_names = {}
+    for path in sorted([root, *root.rglob("*")]):
+        name, status = path.relative_to(root), path.lstat()
+        attributes = {attribute: os.getxattr(path, attribute, follow_symlinks=False)
+                      for attribute in os.listxattr(path, follow_symlinks=False)}
+        descriptions[name] = [oct(status.st_mode), status.st_uid, status.st_gid, status.st_mtime_ns,
+                              status.st_rdev, attributes, first_names.setdefault(status.st_ino, name)]
+        if stat.S_ISREG(status.st_mode):
+            descriptions[name] += [status.st_size, list_extents(path)]
+        elif stat.S_ISLNK(status.st_mode):
+            descriptions[name].append(os.readlink(path))
+    return descriptions
+
+
+def write_sparse_file(path, size, offsets):
+    with path.open("wb") as file:
+        file.truncate(size)
+        for offset in offsets:
+            os.pwrite(file.fileno(), os.urandom(8192), offset)
+
+
+def set_old_times(root):
+    for index, path in enumerate([*root.rglob("*"), root]):
+        os.utime(path, ns=(OLD_TIME_NS, OLD_TIME_NS + index), follow_symlinks=False)
+
+
+def create_files(root, directory_count, file_count):
+    for directory in (root / f"shot{index}" for index in range(directory_count)):
+        directory.mkdir()
+        for index in range(file_count):
+            (directory / f"frame{index}").write_text(f"{directory.name} {index}")
+
+
+def create_varied_tree(root):
+    """Returns the number of names that are no directories."""
+    create_files(root, 2, 40)
+    for name in ("empty directory", "read-only/nested", "shared"):
+        (root / name).mkdir(parents=True)
+    for name, size in {"empty": 0, "medium": 300_000, "four chunks": 4 * MIB, "large": 9 * MIB + 1,
+                       "read-only/nested/file": 10, "setuid": 10, os.fsdecode(b"\xff\n*"): 1}.items():
+        (root / name).write_bytes(os.urandom(size))
+    write_sparse_file(root / "hole", 1 << 40, [])
+    write_sparse_file(root / "small sparse", 65536, [16384])
+    write_sparse_file(root / "large sparse", 1 << 36, [index << 32 for index in range(1, 9)])
+    write_sparse_file(root / "leading hole", MIB + 8192, [MIB])
+    (root / "dangling").symlink_to("/absent")
+    (root / "directory link").symlink_to("shot0")
+    os.mkfifo(root / "fifo")
+    os.mknod(root / "device", stat.S_IFCHR | 0o600, os.makedev(1, 3))
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(root / "socket"))
+    for name in ("large", "empty", "dangling", "fifo", "read-only/nested/file"):
+        for directory in ("shot0", "shot1"):
+            os.link(root / name, root / directory / Path(name).name, follow_symlinks=False)
+    for name in ("setuid", "large", "dangling", "fifo", "shared", "."):
+        os.chown(root / name, USER_ID, OTHER_ID, follow_symlinks=False)
+    for name in ("empty", "large", "read-only", "."):
+        os.setxattr(root / name, "user.color", b"red\0")
+        os.setxattr(root / name, "trusted.empty", b"")
+    modes = {"setuid": 0o6755, "large": 0o4400, "read-only": 0o555, "shared": 0o3770, ".": 0o750}
+    for name, mode in modes.items():
+        (root / name).chmod(mode)
+    set_old_times(root)
+    return sum(not stat.S_ISDIR(path.lstat().st_mode) for path in root.rglob("*"))
+
+
+@pytest.mark.sanitized
+def test_copy_keeps_everything_and_a_repetition_changes_nothing(copier):
+    file_count = create_varied_tree(copier.source)
+    assert copier.copy() == (file_count, 0, 0)
+    assert (copier.destination / "medium").stat().st_atime_ns == OLD_TIME_NS
+    copier.check_copy()
+    paths = [path for path in copier.destination.rglob("*") if not path.is_dir()]
+    change_times = [path.lstat().st_ctime_ns for path in paths]
+    assert copier.copy() == (0, 0, file_count)
+    assert [path.lstat().st_ctime_ns for path in paths] == change_times
+    copier.check_copy()
+    run_on_cluster(copier.cluster, "fsck")
+
+
+def test_repetition_copies_only_the_changes(copier):
+    source = copier.source
+    create_files(source, 1, 10)
+    (source / "link").symlink_to("old")
+    os.setxattr(source / "shot0/frame4", "user.removed", b"x")
+    copier.copy()
+    (source / "shot0/frame0").write_text("a longer frame")
+    os.utime(source / "shot0/frame1", ns=(0, 1))
+    (source / "shot0/frame2").chmod(0o400)
+    os.chown(source / "shot0/frame3", USER_ID, OTHER_ID)
+    os.removexattr(source / "shot0/frame4", "user.removed")
+    os.setxattr(source / "shot0/frame4", "user.added", b"x")
+    (source / "shot0/frame5").unlink()
+    os.link(source / "shot0/frame6", source / "shot0/frame5")
+    (source / "shot0/frame7").unlink()
+    (source / "shot0/frame7").symlink_to("frame8")
+    (source / "link").unlink()
+    (source / "link").symlink_to("new")
+    (source / "shot0").chmod(0o700)
+    # Both names of the new link count as copied if the one that had another file comes first.
+    assert copier.copy() in [(5, 3, 3), (6, 3, 2)]
+    copier.check_copy()
+
+
+def test_copy_removes_nothing_and_leaves_other_links_of_a_destination(copier):
+    (copier.source / "frame").write_text("pixels")
+    copier.copy()
+    os.link(copier.destination / "frame", copier.destination / "backup")
+    original_mode = (copier.destination / "backup").stat().st_mode
+    (copier.source / "frame").chmod(0o400)
+    assert copier.copy() == (1, 0, 0)
+    assert (copier.destination / "backup").stat().st_mode == original_mode
+    assert stat.S_IMODE((copier.destination / "frame").stat().st_mode) == 0o400
+
+
+def test_killed_copy_resumes(copier):
+    create_files(copier.source, 8, 100)
+    (copier.source / "large").write_bytes(os.urandom(32 * MIB))
+    with subprocess.Popen(copier.command) as process:
+        wait_until(lambda: any(copier.destination.glob("*/frame*")), "a first file", interval_seconds=0.001)
+        process.kill()
+    copied_count, updated_count, unchanged_count = copier.copy()
+    assert (copied_count + unchanged_count, updated_count) == (801, 0) and unchanged_count > 0
+    copier.check_copy()
+
+
+def test_conflict_fails_only_its_name_and_no_link_is_followed(copier):
+    create_files(copier.source, 2, 1)
+    for name in ("conflict", "replaced"):
+        (copier.source / name).write_text("content")
+    (copier.destination / "conflict").mkdir(parents=True)
+    (copier.destination / "victim").mkdir()
+    (copier.destination / "shot0").symlink_to("victim")
+    (copier.destination / "replaced").symlink_to("victim/file")
+    result = run_command(*copier.command, check=False)
+    assert result.returncode == 1 and parse_counts(result) == (2, 0, 0)
+    assert re.search("conflict.*is a directory", result.stderr)
+    assert re.search("shot0.*Not a directory", result.stderr)
+    assert not list((copier.destination / "victim").iterdir())
+    assert (copier.destination / "replaced").read_text() == "content"
+
+
+def test_copy_of_an_ordinary_user_grants_no_further_access(copier):
+    source = copier.source
+    (source / "read-only").mkdir()
+    files = {"foreign": (OTHER_ID, OTHER_ID, 0o6775), "group": (OTHER_ID, 3000, 0o2660),
+             "secret": (OTHER_ID, OTHER_ID, 0o600), "read-only/own": (USER_ID, USER_ID, 0o4500)}
+    for name, (user_id, group_id, mode) in files.items():
+        (source / name).write_text(name)
+        os.setxattr(source / name, "user.a", b"1")
+        os.setxattr(source / name, "trusted.a", b"1")
+        os.chown(source / name, user_id, group_id)
+        (source / name).chmod(mode)
+    (source / "read-only").chmod(0o555)
+    result = copier.copy_as_user()
+    assert result.returncode == 1 and re.search("secret.*Permission denied", result.stderr)
+    (source / "secret").unlink()
+    (source / "read-only/new").touch()
+    os.setxattr(source / "read-only/own", "user.a", b"2")
+    result = copier.copy_as_user()
+    assert (result.stderr, parse_counts(result)) == ("", (1, 1, 2))
+    descriptions = describe_tree(copier.destination)
+    assert {str(name): description[:3] for name, description in descriptions.items()} == {
+        ".": ["0o40755", USER_ID, USER_ID], "read-only": ["0o40555", USER_ID, USER_ID],
+        "foreign": ["0o100755", USER_ID, USER_ID], "group": ["0o102660", USER_ID, 3000],
+        "read-only/own": ["0o104500", USER_ID, USER_ID], "read-only/new": ["0o100644", USER_ID, USER_ID]}
+    assert descriptions[Path("read-only/own")][5] == {"user.a": b"2"}
+
+
+@pytest.mark.parametrize("named_bits, group_bits, other_bits, expected_mode",
+                         [(6, 0, 0, 0o600), (0, 6, 4, 0o600), (6, 4, 4, 0o644)])
+def test_import_of_an_acl_does_not_widen_access(cluster, work_directory, named_bits, group_bits, other_bits,
+                                                expected_mode):
+    no_id = 0xFFFFFFFF
+    entries = [(0x01, 6, no_id), (0x02, named_bits, USER_ID), (0x04, group_bits, no_id), (0x10, 6, no_id),
+               (0x20, other_bits, no_id)]
+    source = work_directory / "frame"
+    source.write_text("pixels")
+    os.setxattr(source, "system.posix_acl_access",
+                struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries))
+    result = run_on_cluster(cluster, "put", "-a", source, "/", check=False)
+    assert result.returncode == 1 and "system.posix_acl_access" in result.stderr
+    assert stat.S_IMODE((cluster.mounts[0] / "frame").stat().st_mode) == expected_mode
+    with switch_user(OTHER_ID, [0]):
+        assert get_error_code(lambda: (cluster.mounts[0] / "frame").open("a")) == errno.EACCES
+
+
+def test_single_file_goes_into_a_directory(cluster, work_directory):
+    for name in ("source", "copy"):
+        (work_directory / name).mkdir()
+    write_sparse_file(work_directory / "source/frame", 3 * MIB, [MIB])
+    for expected_counts in [(1, 0, 0), (0, 0, 1)]:
+        for arguments in (["put", work_directory / "source/frame", "/"],
+                          ["get", "/frame", work_directory / "copy"]):
+            assert parse_counts(run_on_cluster(cluster, *arguments, "-a")) == expected_counts
+    expected, actual = (describe_tree(work_directory / name)[Path("frame")] for name in ("source", "copy"))
+    assert actual == expected
+
+
+def test_changing_source_never_gives_a_mixed_copy(copier):
+    """The writer changes the first and the last byte in that order, and then restores the time."""
+    path = copier.source / "frame"
+    path.write_bytes(bytes(16 * MIB))
+    os.utime(path, ns=(0, 0))
+
+    def write_versions(stop_event):
+        with path.open("r+b", buffering=0) as file:
+            version = 0
+            while not stop_event.is_set():
+                version += 1
+                for offset in (0, 16 * MIB - 8):
+                    os.pwrite(file.fileno(), version.to_bytes(8), offset)
+                    os.utime(path, ns=(0, 0))
+
+    def has_detected_change():
+        result = run_command(*copier.command, check=False)
+        if result.returncode == 0:
+            content = (copier.destination / "frame").read_bytes()
+            assert int.from_bytes(content[:8]) - int.from_bytes(content[-8:]) in (0, 1)
+            (copier.destination / "frame").unlink()
+        return "modified during the copy" in result.stderr
+
+    with run_until_exit([write_versions]):
+        wait_until(has_detected_change, "a copy that overlaps a write")
+    assert not list(copier.destination.iterdir())
+
+
+def test_outage_stops_the_copy_with_one_error(cluster, work_directory):
+    copier = Copier("put", cluster, work_directory)
+    create_files(copier.source, 4, 50)
+    copier.copy()
+    with cluster.kill_temporarily(3, 4):
+        result = run_command(*copier.command, check=False)
+    assert result.returncode == 1 and len(result.stderr.splitlines()) <= 3, result.stderr
+    cluster.wait_for_heal()
+    assert copier.copy() == (0, 0, 200)
