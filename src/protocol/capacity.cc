@@ -15,6 +15,7 @@ std::optional<SetCapacity> ComputeSetCapacity(
     capacity.free_bytes = std::min(capacity.free_bytes, status->space.set_available_bytes);
     capacity.usable_bytes = std::min(capacity.usable_bytes, status->space.usable_bytes);
     capacity.data_bytes = std::max(capacity.data_bytes, status->space.data_bytes);
+    capacity.blob_count = std::max(capacity.blob_count, status->blob_count);
   }
   return voter_count < kQuorumSize ? std::nullopt : std::optional(capacity);
 }

@@ -15,6 +15,7 @@ struct SetCapacity {
   uint64_t total_bytes = 0;            // Of the smallest member, also while that member is down.
   uint64_t free_bytes = 0;             // What writes can still use. It excludes the reserve.
   uint64_t data_bytes = 0;             // The blobs and the index of the fullest member.
+  uint64_t blob_count = 0;             // Likewise.
   uint64_t usable_bytes = UINT64_MAX;  // The most of that which the smallest voter can hold.
 };
 

@@ -75,14 +75,69 @@ TEST(SlotPlannerTest, SetsThatAreAddedInTurnShareTheShardsOfEachDirectory) {
   }
 }
 
+// Directories of one slot each, whose sizes differ by a factor of 30.
+std::vector<uint64_t> MakeSkewedSlotBytes(size_t directory_count, std::mt19937_64& random) {
+  std::vector<uint64_t> slot_bytes(kSlotCount);
+  for (size_t index = 0; index < directory_count; ++index)
+    slot_bytes[random() % kSlotCount] += 30'000'000'000 / (1 + random() % 30);
+  return slot_bytes;
+}
+
+std::vector<double> SumBytesBySet(const std::vector<uint16_t>& sets, const std::vector<uint64_t>& slot_bytes,
+                                  size_t set_count) {
+  std::vector<double> sums(set_count);
+  for (size_t slot = 0; slot < kSlotCount; ++slot) sums[sets[slot]] += static_cast<double>(slot_bytes[slot]);
+  return sums;
+}
+
+TEST(SlotPlannerTest, SkewedDataIsSharedWithin5PercentAndLittleMoreThanThatMoves) {
+  std::mt19937_64 random(1);
+  const std::vector<std::vector<uint64_t>> steps = {{2, 2}, {2, 2, 2, 2, 4}, {0, 2, 2, 0, 4}};
+  for (const size_t directory_count : {200, 200, 200, 1000, 100'000}) {
+    const std::vector<uint64_t> slot_bytes = MakeSkewedSlotBytes(directory_count, random);
+    const double total_bytes = std::accumulate(slot_bytes.begin(), slot_bytes.end(), 0.0);
+    std::vector<uint16_t> owners = MakeInitialOwners(1);
+    for (const std::vector<uint64_t>& capacities : steps) {
+      const std::vector<uint16_t> targets = PlanTargetSets(owners, capacities, slot_bytes);
+      const std::vector<double> old_bytes = SumBytesBySet(owners, slot_bytes, capacities.size());
+      const std::vector<double> new_bytes = SumBytesBySet(targets, slot_bytes, capacities.size());
+      double missing_bytes = 0;
+      for (size_t set_index = 0; set_index < capacities.size(); ++set_index) {
+        const double fraction = static_cast<double>(capacities[set_index]) /
+                                std::accumulate(capacities.begin(), capacities.end(), 0.0);
+        EXPECT_NEAR(new_bytes[set_index], fraction * total_bytes, 0.05 * fraction * total_bytes);
+        EXPECT_NEAR(static_cast<double>(std::ranges::count(targets, set_index)), fraction * kSlotCount,
+                    0.05 * fraction * kSlotCount);
+        missing_bytes += std::max(0.0, fraction * total_bytes - old_bytes[set_index]);
+      }
+      double moved_bytes = 0;
+      for (size_t slot = 0; slot < kSlotCount; ++slot)
+        moved_bytes += owners[slot] == targets[slot] ? 0 : static_cast<double>(slot_bytes[slot]);
+      EXPECT_LE(moved_bytes, 1.05 * missing_bytes);
+      EXPECT_EQ(PlanTargetSets(targets, capacities, slot_bytes), targets);
+      owners = targets;
+    }
+  }
+}
+
+TEST(SlotPlannerTest, TwoLargeSlotsNeverEndOnOneSet) {
+  for (Slot slot = 0; slot < 40; ++slot) {
+    std::vector<uint64_t> slot_bytes(kSlotCount);
+    slot_bytes[slot] = slot_bytes[slot + 1] = kTerabyte;
+    const std::vector<uint16_t> targets =
+        PlanTargetSets(MakeInitialOwners(2), std::vector<uint64_t>{1, 1, 1, 1, 2}, slot_bytes);
+    EXPECT_NE(targets[slot], targets[slot + 1]);
+  }
+}
+
 TEST(SlotPlannerTest, ADrainIsRefusedIfAnySetWouldBeOver90PercentFull) {
-  const std::vector<uint64_t> capacities{0, 1000, 3000};
-  EXPECT_TRUE(CheckDataFits(3600, capacities, capacities));
-  EXPECT_TRUE(HasErrorCode(CheckDataFits(3601, capacities, capacities), ENOSPC));
-  // Other files fill half of the disks of set 2.
-  const std::vector<uint64_t> usable_bytes{0, 1000, 1500};
-  EXPECT_THAT(CheckDataFits(2000, capacities, usable_bytes).error().message,
-              testing::HasSubstr("set 2 would hold 1500 of the cluster's 2000 bytes"));
+  const std::vector<uint16_t> targets = MakeInitialOwners(2);
+  const std::vector<uint64_t> usable_bytes{3000, 1000};
+  std::vector<uint64_t> slot_bytes(kSlotCount);
+  slot_bytes[1] = 800;
+  EXPECT_TRUE(CheckDataFits(targets, slot_bytes, 200, usable_bytes));
+  EXPECT_THAT(CheckDataFits(targets, slot_bytes, 202, usable_bytes).error().message,
+              testing::HasSubstr("set 1 would hold 901 bytes"));
 }
 
 TEST(LayoutTest, AddedServersKeepTheirIndexesInAMapWithFewerOrMoreSpares) {

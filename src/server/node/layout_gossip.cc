@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "client/layout/rebalance_plan.h"
 
 namespace mendfs {
@@ -79,9 +81,13 @@ Task<> LayoutGossip::ActivateOwnSet() {
   std::string logged_cause;
   while (true) {
     while (!is_joining()) co_await cluster_.map_changed.Wait();
-    // The first member usually does it alone.
-    co_await context_.scheduler.Sleep(cluster_.timing.survey_interval * (1 + 4 * identity.GetReplicaIndex()) /
-                                      4);
+    // One plan activates all sets that run, so the first member of the first joining set usually makes it
+    // alone.
+    const std::vector<SetState>& states = cluster_.map.GetLayout().set_states;
+    const int64_t position =
+        std::ranges::count(std::span(states).first(identity.GetSetIndex()), SetState::kJoining) +
+        static_cast<int64_t>(identity.GetReplicaIndex());
+    co_await context_.scheduler.Sleep(cluster_.timing.survey_interval * (1 + 4 * position) / 4);
     if (!is_joining() || !identity.IsVoting() || !identity.AreAllVoting()) continue;
     const Result<> result =
         co_await ChangeLayoutAndPlan(context_.GetSession(), [](Layout&) { return Result<>(); });

@@ -16,7 +16,7 @@ class LayoutGossip {
 
  private:
   // Each ClusterClient of the server learns from its own replies.
-  Task<> ForwardChanges(ClusterClient& source, ClusterClient& destination);
+  static Task<> ForwardChanges(ClusterClient& source, ClusterClient& destination);
   Task<> SaveChanges();
   Task<> PollRegister();
   Task<> VisitServers();
