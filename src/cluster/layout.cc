@@ -50,9 +50,10 @@ void Layout::SetSetState(size_t set_index, SetState state) {
 
 void Layout::SetTargetSet(const ClusterMap& map, Slot slot, size_t set_index) {
   target_sets.reserve(kSlotCount);
-  while (target_sets.size() < kSlotCount)
+  while (target_sets.size() < kSlotCount) {
     target_sets.push_back(
         static_cast<uint16_t>(map.GetInitialSetIndex(static_cast<Slot>(target_sets.size()))));
+  }
   target_sets[slot] = static_cast<uint16_t>(set_index);
 }
 

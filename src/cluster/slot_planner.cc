@@ -53,9 +53,10 @@ std::vector<Slot> SelectSurplusSlots(std::span<const uint16_t> owners, std::span
   std::vector<size_t> movable_counts(counts.size());
   for (const Slot slot : movable_slots) ++movable_counts[owners[slot]];
   std::vector<size_t> credits(counts.size());
-  for (size_t set_index = 0; set_index < counts.size(); ++set_index)
+  for (size_t set_index = 0; set_index < counts.size(); ++set_index) {
     credits[set_index] =
         static_cast<size_t>(GetPhase(set_index) * static_cast<double>(movable_counts[set_index]));
+  }
   std::vector<Slot> slots;
   for (const Slot slot : movable_slots) {
     const size_t owner = owners[slot];
@@ -218,9 +219,10 @@ bool IsPlanBalanced(std::span<const uint16_t> targets, std::span<const uint64_t>
 Result<> CheckDataFits(std::span<const uint16_t> targets, std::span<const uint64_t> slot_bytes,
                        uint64_t other_bytes, std::span<const uint64_t> usable_bytes) {
   std::vector<double> set_bytes(usable_bytes.size());
-  for (Slot slot = 0; slot < kSlotCount; ++slot)
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
     set_bytes[targets[slot]] +=
         static_cast<double>(slot_bytes[slot]) + static_cast<double>(other_bytes) / kSlotCount;
+  }
   for (size_t set_index = 0; set_index < set_bytes.size(); ++set_index) {
     if (set_bytes[set_index] * 100 <= static_cast<double>(usable_bytes[set_index]) * kMaxDrainedFillPercent)
       continue;

@@ -277,9 +277,10 @@ std::string FormatSetTable(const Config& config, size_t set_index, const fs::pat
           ? fmt::format("\n[[sets]]  # set {}\n", set_index)
           : fmt::format("\n[[added_sets]]  # set {}\nfirst_server_index = {}\n", set_index, first_index);
   text += map.IsSetRemoved(set_index) ? "removed = true\nservers = [\n" : "servers = [\n";
-  for (size_t index = first_index; index < first_index + kReplicaCount; ++index)
+  for (size_t index = first_index; index < first_index + kReplicaCount; ++index) {
     text += fmt::format("  {{ {} }},  # server {}\n", FormatServerFields(config, index, base_directory, ", "),
                         index);
+  }
   return text + "]\n";
 }
 
@@ -324,9 +325,10 @@ Result<Config> LoadConfig(const fs::path& path) {
 Result<> ApplyLayout(Config& config, std::string_view encoded_layout) {
   ClusterMap& map = config.cluster_map;
   RETURN_IF_ERROR(ApplyLayout(map, encoded_layout));
-  for (size_t index = config.servers.size(); index < map.GetServerCount(); ++index)
+  for (size_t index = config.servers.size(); index < map.GetServerCount(); ++index) {
     config.servers.push_back(
         {map.GetLayout().added_servers[index - map.GetInitialMemberCount()].failure_domain});
+  }
   return {};
 }
 

@@ -20,9 +20,10 @@ Result<std::vector<uint64_t>> WeighSets(std::span<const std::optional<SetCapacit
   for (size_t set_index = 0; set_index < capacities.size(); ++set_index) {
     const std::optional<SetCapacity>& capacity = capacities[set_index];
     const SetState state = layout.GetSetState(set_index);
-    if (!capacity && state == SetState::kActive)
+    if (!capacity && state == SetState::kActive) {
       return MakeError(EAGAIN, "the capacity of set {} is unknown, because its servers do not vote",
                        set_index);
+    }
     if (!capacity || state >= SetState::kDraining) continue;
     weights[set_index] = capacity->total_bytes;
     if (state != SetState::kJoining) continue;

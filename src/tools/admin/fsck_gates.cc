@@ -22,9 +22,10 @@ void GateChecker::ReportProblems(FsckFindings& findings) const {
     const bool has_initial_owner =
         !gates.has_initial_gate && !map_.IsSetRemoved(map_.GetInitialSetIndex(slot));
     const int owner_count = gates.owner_count + (has_initial_owner ? 1 : 0);
-    if (owner_count != 1)
+    if (owner_count != 1) {
       findings.Add(MakeSlotGateKey(slot), gates.state_hash,
                    fmt::format("{} sets own slot {}", owner_count, slot));
+    }
   }
 }
 

@@ -167,9 +167,10 @@ void AddSetNotes(const HealSummary& summary, size_t set_index, std::vector<std::
   const auto awaits_repair = [](const ServerBacklog& member) {
     return member.IsVoting() && AwaitsRepair(member.status->membership);
   };
-  if (summary.sets[set_index].state == SetState::kDraining)
+  if (summary.sets[set_index].state == SetState::kDraining) {
     notes.push_back(
         fmt::format("set {} is draining; `mendfs set remove` takes it out once it is empty", set_index));
+  }
   if (std::ranges::any_of(members, awaits_repair)) {
     notes.push_back(
         fmt::format("set {} has been recovered or adopted, and deleted files keep their space until `mendfs "

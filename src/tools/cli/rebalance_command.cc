@@ -88,9 +88,10 @@ Result<> RunRebalanceWait(const RebalanceArguments& arguments) {
     };
     result = client->RunWithTimeout(WaitForRebalance(client->session, report), arguments.timeout_seconds);
   }
-  if (!result)
+  if (!result) {
     return MakeError(ETIMEDOUT, "not balanced after {} s: {}", arguments.timeout_seconds.value_or(0),
                      progress);
+  }
   RETURN_IF_ERROR(*result);
   fmt::print("Nothing is left to move or release.\n");
   return {};
