@@ -62,9 +62,10 @@ bool OpenFileReporter::HasMoved(FileId file_id) const {
 
 std::vector<FileId> OpenFileReporter::ListMovedFiles() const {
   std::vector<FileId> file_ids;
-  for (const Bucket& bucket : buckets_)
+  for (const Bucket& bucket : buckets_) {
     std::ranges::copy_if(bucket.file_ids, std::back_inserter(file_ids),
                          std::bind_front(&OpenFileReporter::HasMoved, this));
+  }
   return file_ids;
 }
 

@@ -55,7 +55,6 @@ struct ClusterMap {
   size_t GetSetCount() const { return set_addresses.size() + added_set_servers.size(); }
   // The owner of a slot that has never moved.
   size_t GetInitialSetIndex(Slot slot) const { return slot % set_addresses.size(); }
-  size_t GetSetIndex(Slot slot) const { return GetInitialSetIndex(slot); }
   bool IsSetRemoved(size_t set_index) const;
   // The set is neither draining nor removed.
   bool IsSetActive(size_t set_index) const;

@@ -16,7 +16,6 @@ inline constexpr FeatureLevel kRepairFlagsLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kCreatorLeasesLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kNarrowDirectoriesLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kSharedNameRegistersLevel = kNextFeatureLevel;
-inline constexpr FeatureLevel kSlotMovesLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kAccessControlListsLevel = kNextFeatureLevel;
 
 // Each feature owns a block of numbers, which it takes in rising order as request codes, as status codes, and
@@ -29,7 +28,7 @@ inline constexpr FeatureLevel kAccessControlListsLevel = kNextFeatureLevel;
 //   creator leases                   120-129    AcceptRequest's extension 4, AcceptReply's extension 1
 //   narrow directories               130-139
 //   shared name registers            140-149    ReadRequest's and ReadReply's extensions 1-2
-//   slot moves                       150-169    HeaderExtension 3, the version of the slot map
+//   slot moves                       150-169
 //   projects, usage and quotas       170-179    AcceptRequest's extension 5-6
 //   trash                            180-189
 //   client counters                  192-199

@@ -32,7 +32,7 @@ void ClassifyFailure(const CallBase& call, AcceptOutcome& outcome) {
   const size_t absent_count = full_count + call.CountStatus(Status::kUnsent);
   const size_t conflict_count = call.CountStatus(Status::kPreempted) +
                                 call.CountStatus(Status::kGuardClosed) +
-                                call.CountStatus(Status::kLacksPrefix);
+                                call.CountStatus(Status::kLacksPrefix) + call.GetParkedCount();
   outcome.is_malformed = call.CountStatus(Status::kMalformed) >= kQuorumSize;
   outcome.is_guard_closed = call.CountStatus(Status::kGuardClosed) > 0;
   outcome.lacks_space = full_count > 0 && conflict_count + call.CountStatus(Status::kWrongEpoch) == 0;

@@ -89,7 +89,8 @@ Task<Result<>> Proposer::Submit(const Key& key, Submission& submission) {
 
 Task<> Proposer::RunRounds(Key key, ProposerKeyState& state, bool prepares_first) {
   state.is_busy = true;
-  if (prepares_first && GetSet(key).HasQuorum()) co_await Round(*this, cluster_, key, state).AcquireKey();
+  if (prepares_first && cluster_.IsKeyAvailable(key, binding_))
+    co_await Round(*this, cluster_, key, state).AcquireKey();
   while (!state.queue.empty()) {
     cluster_.scheduler.SetTraceId(state.queue.front().trace_id);
     co_await Round(*this, cluster_, key, state).Run();

@@ -60,7 +60,7 @@ Task<bool> GatherAcceptances(Call<AcceptRequest>& call, GatherPlan plan, Cluster
   for (Duration delay = kFirstBusyDelayFactor * cluster.timing.hedge_delay;
        !co_await GatherVotes(call, plan, cluster, key, ballot); delay *= 2) {
     if (call.CountStatus(Status::kOk) + call.CountStatus(Status::kBusy) < kQuorumSize ||
-        call.IsRedirected() || delay > cluster.timing.round_timeout) {
+        call.IsRedirected() || call.GetParkedCount() > 0 || delay > cluster.timing.round_timeout) {
       co_return false;
     }
     co_await cluster.scheduler.Sleep(delay / 2 + cluster.scheduler.DrawDuration(delay / 2));

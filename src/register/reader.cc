@@ -38,6 +38,34 @@ void CollectUnlinkCommitKeys(const ReadReplies& replies, std::vector<Key>& keys)
   }
 }
 
+// Versions are comparable only within one epoch of one set, and between two moves of the slot.
+class PollScope {
+ public:
+  PollScope(ClusterClient& cluster, const Key& key, const SetBinding& binding)
+      : cluster_(cluster), key_(key), binding_(binding) {}
+
+  bool HasSlotMoved() const { return !binding_.set_index && GetMoveId() != move_id_; }
+
+  // Returns true if a new scope has begun.
+  bool Update() {
+    if (HasSlotMoved()) CountBranch("read redirected");
+    const bool has_changed = GetEpoch() != epoch_ || GetMoveId() != move_id_;
+    epoch_ = GetEpoch();
+    move_id_ = GetMoveId();
+    return has_changed;
+  }
+
+ private:
+  Epoch GetEpoch() const { return cluster_.GetSetOfKey(key_, binding_).GetEpoch(); }
+  MoveId GetMoveId() const { return cluster_.GetSlotMap().GetLocation(GetSlot(key_)).move_id; }
+
+  ClusterClient& cluster_;
+  const Key& key_;
+  const SetBinding& binding_;
+  Epoch epoch_ = GetEpoch();
+  MoveId move_id_ = GetMoveId();
+};
+
 }  // namespace
 
 Reader::Reader(ClusterClient& cluster, Proposer& proposer)
@@ -155,29 +183,17 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
   const SetBinding& binding = proposer_.GetBinding();
   const uint64_t key_hash = HashBytes(key);
   ReadRule rule;
-  // The versions of different sets are not comparable, nor those of one set from before and after a move.
-  const auto get_rule_scope = [&] {
-    return std::pair(proposer_.GetSet(key).GetEpoch(),
-                     cluster_.GetSlotMap().GetLocation(GetSlot(key)).move_id);
-  };
-  std::pair<Epoch, MoveId> rule_scope = get_rule_scope();
-  const auto has_slot_moved = [&] {
-    return !binding.set_index && get_rule_scope().second != rule_scope.second;
-  };
+  PollScope scope(cluster_, key, binding);
   std::vector<Key> unlink_commit_keys;
   std::vector<uint32_t> unpublished_set_indexes;
   Retry retry(cluster_);
   do {
-    if (!proposer_.GetSet(key).HasQuorum()) {
+    if (!cluster_.IsKeyAvailable(key, binding)) {
       if (options.is_optional) break;
       CO_RETURN_IF_ERROR(co_await cluster_.WaitForQuorum(key, binding));
     }
-    if (has_slot_moved()) {
-      CountBranch("read redirected");
-      other_leases = {};
-    }
-    if (rule_scope != get_rule_scope()) rule = {};
-    rule_scope = get_rule_scope();
+    if (scope.HasSlotMoved()) other_leases = {};
+    if (scope.Update()) rule = {};
     ReplicaSet& set = proposer_.GetSet(key);
     const TimePoint start_time = cluster_.scheduler.GetTime();
     const uint64_t recall_count = recall_count_;
@@ -227,10 +243,10 @@ Task<Result<SnapshotPointer>> Reader::ReadReplicas(const Key& key, ReadOptions o
       leases_.Add(key, snapshot, call.replies, start_time);
     if (options.linked_inode != nullptr)
       *options.linked_inode = FindLinkedInode(*snapshot, call.replies, start_time, recall_count);
-    if (request.ballot && !has_slot_moved()) proposer_.AdoptPromises(key, *request.ballot, call.replies);
+    if (request.ballot && !scope.HasSlotMoved()) proposer_.AdoptPromises(key, *request.ballot, call.replies);
     co_return snapshot;
-  } while (has_slot_moved() || co_await retry.BackOff());
-  co_return proposer_.GetSet(key).MakeNoQuorumError();
+  } while (scope.HasSlotMoved() || co_await retry.BackOff());
+  co_return proposer_.GetSet(key).GetProber().MakeOutageError(GetSlot(key));
 }
 
 // Each replica has read both keys at one instant. A change of either key that has completed before the other

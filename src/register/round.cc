@@ -160,7 +160,7 @@ Task<Result<bool>> Round::RunAttempt() {
   // The results of the earlier mutators are discarded, so their caller will not use its reservation.
   if (!attempt_) state_.reservation.reset();
   FollowSlotMap();
-  if (!set_->HasQuorum()) {
+  if (!cluster_.IsKeyAvailable(key_, proposer_.GetBinding())) {
     CO_RETURN_IF_ERROR(co_await WaitForQuorum());
     FollowSlotMap();
   }

@@ -74,6 +74,10 @@ void CallBase::HandleReply(size_t replica_index, const ReplyHeader& header, Deco
   if (const std::optional<SlotLocation>& redirect = header.extension.redirect;
       status == Status::kWrongSet && redirect && flags_.IsEmpty())
     is_redirected_ |= set_.GetCluster().GetSetIndexOfSlot(redirect->slot) != set_.GetIndex();
+  if (status == Status::kBusy && header.extension.redirect) {
+    ++parked_count_;
+    parked_slot_ = header.extension.redirect->slot;
+  }
   if (status == Status::kOk && required_epoch_.value_or(header.epoch) != header.epoch &&
       IsEnabled(SafetyRule::kVotesShareEpoch))
     status = Status::kWrongEpoch;
@@ -236,7 +240,11 @@ Task<bool> CallBase::Gather(GatherPlan plan, absl::FunctionRef<bool()> is_suffic
   size_t sent_count = 0;
   if (plan.reads_blobs) required_epoch_.reset();
   is_gathering_ = true;
-  const absl::Cleanup finish_gathering = [this] { is_gathering_ = false; };
+  const absl::Cleanup finish_gathering = [this] {
+    is_gathering_ = false;
+    if (parked_count_ > 0 && CountStatus(Status::kOk) < kQuorumSize)
+      set_.GetProber().MarkSlotClosed(parked_slot_);
+  };
   while (!is_sufficient()) {
     if (is_redirected_) co_return false;
     const size_t pending_count = CountStatus(Status::kPending);

@@ -56,6 +56,8 @@ class CallBase {
   const ReplyRecoveryCounts& GetRecoveryCounts() const { return recovery_counts_; }
   // A replica became kUnreachable because large transfers stall on the path to it.
   bool HasStalled() const { return has_stalled_; }
+  // The replicas that have answered kBusy because a move keeps a slot of the request closed.
+  size_t GetParkedCount() const { return parked_count_; }
   // A replica has refused a slot that the slot map now assigns to another set. That ends a Gather at once.
   bool IsRedirected() const { return is_redirected_; }
   // The same, or so many replicas have refused a slot that no quorum remains.
@@ -107,6 +109,8 @@ class CallBase {
   bool is_gathering_ = false;  // Otherwise the caller may have references to the replies.
   bool has_stalled_ = false;
   bool is_redirected_ = false;
+  uint8_t parked_count_ = 0;
+  Slot parked_slot_ = 0;
   std::array<Status, kReplicaCount> statuses_{Status::kUnsent, Status::kUnsent, Status::kUnsent};
   Signal replica_finished_;
 };

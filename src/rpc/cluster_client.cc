@@ -17,11 +17,15 @@ ClusterClient::ClusterClient(Scheduler& scheduler, Network& network, ClusterMap 
 
 ClusterClient::~ClusterClient() = default;
 
+bool ClusterClient::IsKeyAvailable(std::string_view key, const SetBinding& binding) {
+  return GetSetOfKey(key, binding).GetProber().IsAvailable(binding.GetRoutedSlot(GetSlot(key)));
+}
+
 Task<Result<>> ClusterClient::WaitForQuorum(std::string_view key, const SetBinding& binding) {
-  const std::optional<Slot> slot = binding.set_index ? std::nullopt : std::optional(GetSlot(key));
-  for (ReplicaSet* set = &GetSetOfKey(key, binding); !set->HasQuorum();
-       set = slot ? &GetSetOfSlot(*slot) : set)
-    CO_RETURN_IF_ERROR(co_await set->GetProber().WaitForQuorum(slot));
+  while (!IsKeyAvailable(key, binding)) {
+    CO_RETURN_IF_ERROR(
+        co_await GetSetOfKey(key, binding).GetProber().WaitForQuorum(binding.GetRoutedSlot(GetSlot(key))));
+  }
   co_return {};
 }
 

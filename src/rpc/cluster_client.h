@@ -68,7 +68,9 @@ class ClusterClient {
   ReplicaSet& GetSetOfKey(std::string_view key, const SetBinding& binding) {
     return binding.set_index ? GetSet(*binding.set_index) : GetSetOfKey(key);
   }
-  // Like ReplicaSet::WaitForQuorum for the set of `key`, and continues at the next one if its slot moves.
+  // The set of `key` has a quorum, and is not known to keep its slot closed.
+  bool IsKeyAvailable(std::string_view key, const SetBinding& binding = {});
+  // Like ReplicaSet::WaitForQuorum, until IsKeyAvailable. Continues at the next set if the slot moves.
   Task<Result<>> WaitForQuorum(std::string_view key, const SetBinding& binding = {});
 
   // False for a set without slots that is joining, draining or removed. It may be down, and no call needs it.

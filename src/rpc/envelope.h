@@ -40,7 +40,8 @@ struct HeaderExtension {
   // In a request: its RequestFlags.
   MoveId import_move_id = 0;
   bool is_replication = false;
-  // With Status::kWrongSet, if the sender knows the owner of the refused slot.
+  // With Status::kWrongSet, if the sender knows the owner of the refused slot. With Status::kBusy, only its
+  // `slot` is set, whose gate has parked the request for too long.
   std::optional<SlotLocation> redirect;
   UnknownFields unknown_fields;
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "rpc/call.h"
 #include "rpc/cluster_client.h"
 #include "rpc/replica_set.h"
 
@@ -31,15 +32,14 @@ bool IsQuorumReconnecting(ReplicaSet& set) {
 
 }  // namespace
 
-OutageWait::OutageWait(ReplicaSet& set, Signal& signal) : prober_(&set.GetProber()), signal_(signal) {
+OutageWait::OutageWait(ReplicaSet& set, Signal& signal, std::optional<Slot> slot)
+    : prober_(&set.GetProber()), slot_(slot), signal_(signal) {
   if (prober_->WaitsForOutages()) prober_->waits_.push_back(*this);
 }
 
 OutageWait::OutageWait(ClusterClient& cluster, std::string_view key, Signal& signal,
                        const SetBinding& binding)
-    : OutageWait(cluster.GetSetOfKey(key, binding), signal) {
-  if (!binding.set_index) slot_ = GetSlot(key);
-}
+    : OutageWait(cluster.GetSetOfKey(key, binding), signal, binding.GetRoutedSlot(GetSlot(key))) {}
 
 void OutageWait::FollowSlot() {
   if (!slot_ || !is_linked()) return;
@@ -52,7 +52,7 @@ void OutageWait::FollowSlot() {
 
 bool OutageWait::IsInOutage() {
   FollowSlot();
-  if (!is_linked() || prober_->set_.HasQuorum()) {
+  if (!is_linked() || prober_->IsAvailable(slot_)) {
     initial_probed_duration_.reset();
     return false;
   }
@@ -68,7 +68,7 @@ Result<> OutageWait::CheckInterrupt() {
   CallContext* call = prober_->set_.GetCluster().tracer.calls.FindCurrentCall();
   if (call == nullptr || !call->PollInterrupt()) return {};
   CountBranch("wait for a quorum interrupted");
-  return prober_->set_.MakeNoQuorumError();
+  return prober_->MakeOutageError(slot_);
 }
 
 Result<> OutageWait::CheckRefusal() {
@@ -85,7 +85,7 @@ Result<> OutageWait::CheckRefusal() {
       return {};
     call->is_refused = true;
   }
-  return set.MakeNoQuorumError();
+  return prober_->MakeOutageError(slot_);
 }
 
 bool QuorumProber::WaitsForOutages() const { return set_.GetTiming().WaitsForOutages(); }
@@ -118,10 +118,10 @@ void QuorumProber::ExtendSeries() {
 }
 
 Task<Result<>> QuorumProber::WaitForQuorum(std::optional<Slot> slot) {
-  if (set_.HasQuorum()) co_return {};
+  if (IsAvailable(slot)) co_return {};
   const Duration initial_probed_duration = probed_duration_;
-  OutageWait wait(set_, interval_ended_);
-  while (!set_.HasQuorum() && (!slot || set_.GetCluster().GetSetIndexOfSlot(*slot) == set_.GetIndex())) {
+  OutageWait wait(set_, interval_ended_, slot);
+  while (!IsAvailable(slot) && (!slot || set_.GetCluster().GetSetIndexOfSlot(*slot) == set_.GetIndex())) {
     if (!slot && set_.GetCluster().map.IsSetRemoved(set_.GetIndex()))
       co_return MakeError(EROFS, "replica set {} has been removed", set_.GetIndex());
     ExtendSeries();
@@ -131,12 +131,51 @@ Task<Result<>> QuorumProber::WaitForQuorum(std::optional<Slot> slot) {
       CallContext* call = set_.GetCluster().tracer.calls.FindCurrentCall();
       if (call == nullptr || !std::exchange(call->skips_refusal_delay, false))
         co_await scheduler_.Sleep(set_.GetTiming().GetRefusalDelay());
-      if (!set_.HasQuorum()) co_return set_.MakeNoQuorumError();
+      if (!IsAvailable(slot)) co_return MakeOutageError(slot);
     } else {
       co_await interval_ended_.Wait();
     }
   }
   co_return {};
+}
+
+bool QuorumProber::IsAvailable(std::optional<Slot> slot) const {
+  if (!set_.HasQuorum()) return false;
+  const auto closed = slot ? closed_slots_.find(*slot) : closed_slots_.end();
+  return closed == closed_slots_.end() ||
+         (!closed->second.is_probing && scheduler_.GetTime() >= closed->second.expiry);
+}
+
+tl::unexpected<Error> QuorumProber::MakeOutageError(std::optional<Slot> slot) const {
+  if (!slot || !set_.HasQuorum() || IsAvailable(slot)) return set_.MakeNoQuorumError();
+  return MakeError(EROFS, "replica set {} cannot finish the move of slot {}; see `mendfs status`",
+                   set_.GetIndex(), *slot);
+}
+
+void QuorumProber::MarkSlotClosed(Slot slot) {
+  CountBranch("closed slot counts as an outage");
+  closed_slots_[slot].expiry = scheduler_.GetTime() + set_.GetTiming().round_timeout / 2;
+}
+
+bool QuorumProber::ProbeClosedSlots() {
+  std::erase_if(closed_slots_, [&](const auto& item) {
+    return !item.second.is_probing && scheduler_.GetTime() >= item.second.expiry;
+  });
+  for (auto& [slot, closed] : closed_slots_) {
+    if (!std::exchange(closed.is_probing, true)) slot_probes_.Spawn(ProbeSlot(slot));
+  }
+  return !closed_slots_.empty();
+}
+
+// The replicas park the read, and answer it as soon as the slot opens.
+Task<> QuorumProber::ProbeSlot(Slot slot) {
+  co_await scheduler_.Yield();
+  Call call(set_, ReadRequest{.key = MakeInodeKey(MakeFileId(0, 1, slot))});
+  const bool is_open = co_await call.GatherQuorum({.order = set_.OrderVoters()});
+  closed_slots_[slot].is_probing = false;
+  if (!is_open && call.GetParkedCount() > 0 && !call.IsRedirected()) co_return;
+  closed_slots_.erase(slot);
+  NotifyWaiters();
 }
 
 // Thousands of clients may wait for minutes, so their probes become rare, and spread over the interval.
@@ -150,22 +189,29 @@ Duration QuorumProber::ChooseInterval(Duration series_duration) {
   return limit - scheduler_.DrawDuration(limit / kElapsedTimeDivisor);
 }
 
+Duration QuorumProber::SendProbes(Duration series_duration) {
+  const TimePoint now = scheduler_.GetTime();
+  // The probes of thousands of sessions would leave their process no time for the handshakes.
+  const bool is_reconnecting = IsQuorumReconnecting(set_);
+  const Duration interval =
+      is_reconnecting ? set_.GetTiming().reconnect_interval : ChooseInterval(series_duration);
+  // The remaining replica may know a new address of one of the others.
+  const bool pings_healthy_replica =
+      !is_reconnecting && (!WaitsForOutages() || now >= next_healthy_ping_time_);
+  if (pings_healthy_replica) next_healthy_ping_time_ = now + kElapsedTimeDivisor * interval;
+  for (size_t index = 0; index < kReplicaCount; ++index) set_.GetChannel(index).Probe(pings_healthy_replica);
+  if (!is_reconnecting) set_.SearchMembersIfLost();
+  if (WaitsForOutages()) outage_duration_ += interval;
+  return interval;
+}
+
 Task<> QuorumProber::ProbeReplicas() {
   Duration series_duration{};
   do {
     const TimePoint start_time = scheduler_.GetTime();
-    // The probes of thousands of sessions would leave their process no time for the handshakes.
-    const bool is_reconnecting = IsQuorumReconnecting(set_);
+    const bool has_only_closed_slots = set_.HasQuorum() && ProbeClosedSlots();
     const Duration interval =
-        is_reconnecting ? set_.GetTiming().reconnect_interval : ChooseInterval(series_duration);
-    // The remaining replica may know a new address of one of the others.
-    const bool pings_healthy_replica =
-        !is_reconnecting && (!WaitsForOutages() || start_time >= next_healthy_ping_time_);
-    if (pings_healthy_replica) next_healthy_ping_time_ = start_time + kElapsedTimeDivisor * interval;
-    for (size_t index = 0; index < kReplicaCount; ++index)
-      set_.GetChannel(index).Probe(pings_healthy_replica);
-    if (!is_reconnecting) set_.SearchMembersIfLost();
-    if (WaitsForOutages()) outage_duration_ += interval;
+        has_only_closed_slots ? set_.GetTiming().hedge_delay : SendProbes(series_duration);
     interval_start_ = start_time;
     running_interval_ = interval;
     co_await quorum_returned_.Wait(start_time + interval);
@@ -174,7 +220,7 @@ Task<> QuorumProber::ProbeReplicas() {
     probed_duration_ += interval;
     if (WaitsForOutages()) set_.GetCluster().tracer.calls.outage_time = scheduler_.GetTime();
     NotifyWaiters();
-  } while (!set_.HasQuorum() && scheduler_.GetTime() < idle_deadline_);
+  } while ((!set_.HasQuorum() || !closed_slots_.empty()) && scheduler_.GetTime() < idle_deadline_);
 }
 
 void QuorumProber::EndOutageIfOver() {

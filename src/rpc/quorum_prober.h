@@ -1,7 +1,8 @@
-// The wait for a lost quorum. One task probes the set for all callers. See journal/quorum-refusal.md and
-// journal/outage-wait.md.
+// The wait for a lost quorum, or for a slot that an interrupted move keeps closed. One task probes the set
+// for all callers. See journal/quorum-refusal.md and journal/outage-wait.md.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string_view>
 
@@ -21,8 +22,8 @@ class ReplicaSet;
 // notified after each probe. It does nothing unless the client has a Timing::outage_timeout.
 class OutageWait : public AutoUnlinkHook {
  public:
-  OutageWait(ReplicaSet& set, Signal& signal);
-  // For the set of `key`, and for the next one if its slot moves.
+  OutageWait(ReplicaSet& set, Signal& signal, std::optional<Slot> slot = std::nullopt);
+  // For the set of `key`, and for the next one if its slot moves. A closed slot is an outage too.
   OutageWait(ClusterClient& cluster, std::string_view key, Signal& signal, const SetBinding& binding = {});
   OutageWait(const OutageWait&) = delete;
   OutageWait& operator=(const OutageWait&) = delete;
@@ -55,8 +56,14 @@ class QuorumProber {
   // Fails with EROFS if the quorum has been lost for Timing::quorum_timeout and the current probes confirm
   // it. Callers that follow each other closely share those probes, and therefore do not wait for their own.
   // With a Timing::outage_timeout, OutageWait::CheckRefusal decides.
-  // Also succeeds once the slot map assigns `slot` to another set.
+  // With a `slot`, it also waits while that is closed, and succeeds once the slot map names another set.
   Task<Result<>> WaitForQuorum(std::optional<Slot> slot = std::nullopt);
+  // The set has a quorum, and is not known to keep `slot` closed.
+  bool IsAvailable(std::optional<Slot> slot) const;
+  tl::unexpected<Error> MakeOutageError(std::optional<Slot> slot) const;
+  // The gates have parked a request until its timeout. A move that has committed keeps them closed for as
+  // long as the source cannot reach a quorum of the destination.
+  void MarkSlotClosed(Slot slot);
   // Ends the wait without the delay of a probe interval.
   void HandleReply() {
     if (outage_duration_ > Duration::zero()) EndOutageIfOver();
@@ -67,9 +74,19 @@ class QuorumProber {
  private:
   friend class OutageWait;
 
+  struct ClosedSlot {
+    TimePoint expiry;  // Does not apply during a probe.
+    bool is_probing = false;
+  };
+
   void ExtendSeries();
-  // Ends when the set has a quorum, or at idle_deadline_.
+  // Returns false if no slot is closed.
+  bool ProbeClosedSlots();
+  Task<> ProbeSlot(Slot slot);
+  // Ends when the set has a quorum and no closed slot, or at idle_deadline_.
   Task<> ProbeReplicas();
+  // Returns the interval until the next ones.
+  Duration SendProbes(Duration series_duration);
   Duration ChooseInterval(Duration series_duration);
   void EndOutageIfOver();
   void NotifyWaiters();
@@ -97,6 +114,8 @@ class QuorumProber {
   Signal interval_ended_{scheduler_};
   Signal quorum_returned_{scheduler_};
   IntrusiveList<OutageWait> waits_;
+  std::map<Slot, ClosedSlot> closed_slots_;
+  TaskScope slot_probes_;
   TaskScope probe_task_;
 };
 

@@ -23,6 +23,11 @@ struct SetBinding {
   // All keys go to this set, and a redirect fails the call with kIsRedirected.
   std::optional<size_t> set_index;
   RequestFlags flags;
+
+  // Returns nothing if the slot map does not apply.
+  std::optional<Slot> GetRoutedSlot(Slot slot) const {
+    return set_index ? std::nullopt : std::optional(slot);
+  }
 };
 
 }  // namespace mendfs

@@ -28,7 +28,7 @@ class DirectorySummaryTest : public testing::Test, public DirectedRun {
     if (directory_id_ == 0) co_await MakeSubdirectories();
     co_await Sleep(5s);
     first_server_index_ =
-        kReplicaCount * (1 - session_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(directory_id_))));
+        kReplicaCount * (1 - session_.cluster.map.GetInitialSetIndex(GetSlot(MakeInodeKey(directory_id_))));
     for (const size_t index : {0, 1}) GetServer(first_server_index_ + index).Crash(CrashType::kProcess);
   }
 
@@ -95,7 +95,9 @@ TEST_F(DirectorySummaryTest, UnpublishedChangesSurviveAPowerLossOfAllAndALostDis
 }
 
 TEST_F(DirectorySummaryTest, RenameWhoseOutcomeCannotBeReadDoesNotShow) {
-  const auto get_set_index = [&](const Key& key) { return session_.cluster.map.GetSetIndex(GetSlot(key)); };
+  const auto get_set_index = [&](const Key& key) {
+    return session_.cluster.map.GetInitialSetIndex(GetSlot(key));
+  };
   const auto scenario = [&]() -> Task<> {
     directory_id_ = co_await MakeDirectory({kRootId, "shot"}, 1);
     for (size_t index = 0; index < 8; ++index)

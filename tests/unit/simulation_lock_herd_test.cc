@@ -50,7 +50,7 @@ class LockHerdTest : public HerdTest {
 
   SimulatedServer& GetFirstVoter() {
     const Slot slot = GetSlot(MakeInodeKey(caller_.file_id));
-    return GetServer(kReplicaCount * client_.GetSession().cluster.map.GetSetIndex(slot));
+    return GetServer(kReplicaCount * client_.GetSession().cluster.map.GetInitialSetIndex(slot));
   }
 
   LockCaller caller_{.description_id = 1, .owner_id = 1};

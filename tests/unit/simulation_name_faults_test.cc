@@ -36,7 +36,8 @@ class NameFaultTest : public testing::Test, public DirectedRun {
   Location FindLocation(size_t set_index, FileId directory_id = kRootId) {
     while (true) {
       Location location{directory_id, fmt::format("name{}", ++name_count_)};
-      if (session_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(directory_id, location.name))) == set_index)
+      if (session_.cluster.map.GetInitialSetIndex(GetSlot(MakeEntryKey(directory_id, location.name))) ==
+          set_index)
         return location;
     }
   }
@@ -44,7 +45,7 @@ class NameFaultTest : public testing::Test, public DirectedRun {
   Task<FileId> MakeDirectoryOnSet(size_t set_index) {
     while (true) {
       const FileId directory_id = co_await MakeDirectory(FindLocation(set_index), 1);
-      if (session_.cluster.map.GetSetIndex(GetSlot(MakeGuardKey(directory_id, 0))) == set_index)
+      if (session_.cluster.map.GetInitialSetIndex(GetSlot(MakeGuardKey(directory_id, 0))) == set_index)
         co_return directory_id;
     }
   }

@@ -21,7 +21,9 @@ class SimulatedOutageWaitTest : public testing::Test, public DirectedRun {
       : DirectedRun({.set_count = set_count, .timing = {.outage_timeout = kOutageTimeout}}) {}
 
   TimePoint GetTime() const { return client_.host.GetTime(); }
-  size_t GetSetIndex(const Key& key) { return client_.GetSession().cluster.map.GetSetIndex(GetSlot(key)); }
+  size_t GetSetIndex(const Key& key) {
+    return client_.GetSession().cluster.map.GetInitialSetIndex(GetSlot(key));
+  }
 
   std::vector<SimulatedClient*> AddClients(size_t client_count) {
     std::vector<SimulatedClient*> clients(client_count);

@@ -108,7 +108,7 @@ TEST_P(ReplacedFileObserverTest, SeesTheLinkCountAfterCrashesOfThePublisherAndOn
     for (size_t index = 0; index < kReplicaCount; ++index) {
       co_await PrepareAndReplace();
       publisher_.Restart(CrashType::kPowerLoss);
-      const size_t set_index = observer_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(file_id_)));
+      const size_t set_index = observer_.cluster.map.GetInitialSetIndex(GetSlot(MakeInodeKey(file_id_)));
       SimulatedServer& server = GetServer(set_index * kReplicaCount + index);
       server.Crash(CrashType::kProcess);
       server.Start();
@@ -202,8 +202,8 @@ class RemoteReplacedFileTest : public testing::Test, public ReplacedFileRun {
   static constexpr std::array<size_t, kReplicaCount> kFileServers{3, 4, 5};
 
   Location FindLocation(size_t set_index) {
-    while (observer_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(kRootId, std::to_string(name_count_)))) !=
-           set_index)
+    while (observer_.cluster.map.GetInitialSetIndex(
+               GetSlot(MakeEntryKey(kRootId, std::to_string(name_count_)))) != set_index)
       ++name_count_;
     return {kRootId, std::to_string(name_count_++)};
   }

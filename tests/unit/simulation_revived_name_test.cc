@@ -25,7 +25,7 @@ class RevivedNameTest : public testing::Test, public DirectedRun {
   Location ChooseLocation(const std::string& prefix, size_t set_index) {
     for (int number = 0;; ++number) {
       Location location{kRootId, prefix + std::to_string(number)};
-      if (session_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(kRootId, location.name))) == set_index)
+      if (session_.cluster.map.GetInitialSetIndex(GetSlot(MakeEntryKey(kRootId, location.name))) == set_index)
         return location;
     }
   }

@@ -92,7 +92,7 @@ class RolledBackSetTest : public testing::Test, public DirectedRun {
   std::string ChooseName(const std::string& prefix, size_t set_index, FileId directory_id = kRootId) {
     for (int number = 0;; ++number) {
       std::string name = prefix + std::to_string(number);
-      if (session_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(directory_id, name))) == set_index)
+      if (session_.cluster.map.GetInitialSetIndex(GetSlot(MakeEntryKey(directory_id, name))) == set_index)
         return name;
     }
   }

@@ -1,11 +1,11 @@
 // What a client with the original configuration sees while slots move.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/task_group.h"
 #include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/operations.h"
-#include "register/membership_proposer.h"
 #include "simulation/page_cache.h"
 #include "simulation/slot_moves.h"
 #include "tools/admin/set_changes.h"
@@ -254,29 +254,33 @@ TEST_F(RoutingTest, LeasedPagesShowEachWriteAroundAMove) {
 TEST_F(RoutingTest, CreationWithTheHigherEpochOfTheFormerSetIsUsable) {
   const auto scenario = [&]() -> Task<> {
     const size_t set_index = co_await AddSet();
-    const Slot slot = GetSlot(MakeEntryKey(kRootId, location_.name));
-    // The creator has its block of file ids before it can learn of the move.
-    co_await Execute(node_, {.type = kCreate, .location = {kRootId, "earlier"}});
-    co_await Sleep(5s);
-    node_.host.SetFrozen(true);
-    co_await MoveAndRelease({slot}, set_index);
-    ReplicaSet& source = admin_.cluster.GetSet(0);
-    EXPECT_TRUE(
-        co_await ProposeMembership(source, source.GetMembership(), source.GetMembership().MakeSuccessor()));
-    co_await Sleep(5s);
-    // As after a reply whose slot map the creator has not fetched yet.
-    node_.GetSession().cluster.GetSet(0).ObserveEpoch(1);
-    node_.host.SetFrozen(false);
-    co_await Execute(node_, {.type = kCreate, .location = location_});
-    node_.host.SetFrozen(true);
-    const SnapshotPointer entry =
-        (co_await admin_.reader.Read(MakeEntryKey(kRootId, location_.name))).value();
-    const std::optional<Creation>& creation = entry->value.GetEntry().creation;
-    EXPECT_GT(creation ? creation->ballot.epoch : 0, admin_.cluster.GetSet(set_index).GetEpoch());
-    co_await Execute({.type = kLookUp, .location = location_});
-    node_.host.SetFrozen(false);
+    const Key key = MakeEntryKey(kRootId, location_.name);
+    co_await MoveAndRelease({GetSlot(key)}, set_index);
+    EXPECT_TRUE(co_await Create(node_.GetSession(), {}, location_, {.mode = S_IFREG | 0644}));
+    node_.Restart(CrashType::kProcess);
+    // The result is the creation of a client that has not learned of the move, but of a later epoch of set 0.
+    EXPECT_TRUE(co_await admin_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+      Creation& creation = proposal.Modify().GetOrCreate<Entry>().creation.value();
+      creation.ballot_set_index.reset();
+      creation.ballot.epoch = 7;
+      return {};
+    }));
+    EXPECT_TRUE(co_await LookUp(admin_, {}, location_));
   };
-  ExpectCorrectRun(scenario());
+  RunWhenHealed(scenario());
+}
+
+TEST_F(RoutingTest, CreationNamesTheSetOfItsBallot) {
+  const auto scenario = [&]() -> Task<> {
+    const size_t set_index = co_await AddSet();
+    const Key key = MakeEntryKey(kRootId, location_.name);
+    co_await MoveAndRelease({GetSlot(key)}, set_index);
+    EXPECT_TRUE(co_await admin_.reader.Read(key));
+    EXPECT_TRUE(co_await Create(admin_, {}, location_, {.mode = S_IFREG | 0644}));
+    EXPECT_EQ((co_await admin_.reader.Read(key)).value()->value.GetEntry().creation.value().ballot_set_index,
+              set_index);
+  };
+  RunWhenHealed(scenario());
 }
 
 TEST_F(RoutingTest, MovesCostAPublishNoRequest) {
@@ -335,6 +339,59 @@ TEST_F(RoutingTest, NewClientCountsAddedSetsForCapacityAndShards) {
   };
   RunWhenHealed(scenario());
 }
+
+// The parameter is the outage timeout.
+class ClosedSlotTest : public testing::TestWithParam<Duration>, public RoutingRun {};
+
+TEST_P(ClosedSlotTest, CommittedMoveWhoseDestinationIsUnreachableIsAnOutage) {
+  SimulatedClient waiter(simulation_.AddHost("waiter"), cluster_.fabric, Role::kClient,
+                         cluster_.GetInitialMap(), {.outage_timeout = GetParam()});
+  Session& session = waiter.GetSession();
+  const auto set_blocked = [&](bool is_blocked) {
+    for (size_t index = 0; index < kReplicaCount * kReplicaCount; ++index) {
+      (cluster_.fabric.*(is_blocked ? &NetworkFabric::Block : &NetworkFabric::Unblock))(
+          GetServer(index / kReplicaCount).host, GetServer(kReplicaCount + index % kReplicaCount).host);
+    }
+  };
+  const auto expect_outage = [&](auto make_call) -> Task<> {
+    const CallContext call(session.cluster.tracer.calls);
+    const Duration start_time = simulation_.GetTrueTime();
+    const auto result = co_await make_call();
+    const Duration duration = simulation_.GetTrueTime() - start_time;
+    if (GetParam() > 0s) {
+      EXPECT_TRUE(result) << FormatError(result.error());
+      EXPECT_GT(duration, 39s);
+      EXPECT_LT(duration, 45s);
+    } else {
+      EXPECT_THAT(result ? "" : FormatError(result.error()),
+                  testing::HasSubstr("cannot finish the move of slot"));
+      EXPECT_TRUE(HasErrorCode(result, EROFS));
+      EXPECT_LT(duration, Timing().quorum_timeout + 2s);
+    }
+  };
+  const auto scenario = [&]() -> Task<> {
+    const FileId directory_id = co_await MakeDirectory({kRootId, "shot"}, 1);
+    const FileId file_id = co_await MakeFile({directory_id, "frame"}, "frame");
+    co_await SetSlotTargets(admin_, {GetFileSlot(file_id)}, co_await AddSet());
+    while (hooks_.branch_counts["move: delta imported"] == 0) co_await Sleep(10us);
+    set_blocked(true);
+    co_await Sleep(10ms);
+    EXPECT_EQ((co_await ReadSlotGate(admin_, 0, GetFileSlot(file_id))).value().state, GateState::kCommitted);
+    DirectoryCursor cursor;
+    TaskGroup calls(client_.host);
+    calls.Spawn(expect_outage([&] { return Read(session, file_id, 0, 100); }));
+    calls.Spawn(expect_outage([&] { return Write(session, {}, file_id, 0, Buffer::Copy("F")); }));
+    calls.Spawn(expect_outage([&] { return ReadDirectory(session, directory_id, cursor); }));
+    co_await Sleep(40s);
+    set_blocked(false);
+    co_await calls.WaitForAll();
+    co_await MoveFile(file_id, 1);
+    EXPECT_EQ(co_await ReadText(session, file_id), GetParam() > 0s ? "Frame" : "frame");
+  };
+  RunWhenHealed(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(WithoutAndWithTimeout, ClosedSlotTest, testing::Values(0s, 60s));
 
 class SilentSetTest : public testing::Test, public RoutingRun {
  protected:

@@ -28,7 +28,7 @@ class SimulatedSpaceTest : public testing::Test, public DirectedRun {
   Location MakeLocation(size_t set_index) {
     while (true) {
       Location location{kRootId, fmt::format("name{}", ++name_count_)};
-      if (session_.cluster.map.GetSetIndex(GetSlot(MakeEntryKey(kRootId, location.name))) == set_index)
+      if (session_.cluster.map.GetInitialSetIndex(GetSlot(MakeEntryKey(kRootId, location.name))) == set_index)
         return location;
     }
   }
@@ -137,7 +137,7 @@ TEST_F(SimulatedSpaceTest, NewFileMovesToAnotherSetAfterTheFirstRefusal) {
     co_return co_await PublishFile(session, {}, location, 0644, RenameMode::kReplace, read_content);
   };
   const auto is_on_other_set = [&](const Result<Attributes>& file) {
-    return file && session_.cluster.map.GetSetIndex(GetSlot(MakeInodeKey(file->file_id))) == kOtherSet;
+    return file && session_.cluster.map.GetInitialSetIndex(GetSlot(MakeInodeKey(file->file_id))) == kOtherSet;
   };
   const auto scenario = [&]() -> Task<> {
     const Location published = MakeLocation(kFullSet);

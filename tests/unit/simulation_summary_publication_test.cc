@@ -19,7 +19,7 @@ class UnlinkedServersTest : public testing::Test, public SparesRun {
 
   Location FindLocationOnSet(FileId parent_id, size_t set_index) {
     const ClusterMap& map = client_.GetSession().cluster.map;
-    while (map.GetSetIndex(GetSlot(MakeEntryKey(parent_id, std::to_string(name_count_)))) != set_index)
+    while (map.GetInitialSetIndex(GetSlot(MakeEntryKey(parent_id, std::to_string(name_count_)))) != set_index)
       ++name_count_;
     return {parent_id, std::to_string(name_count_++)};
   }
@@ -33,7 +33,7 @@ class UnlinkedServersTest : public testing::Test, public SparesRun {
   Task<bool> CheckChangesAreVisible(size_t inode_set_index, Duration delay) {
     const ClusterMap& map = client_.GetSession().cluster.map;
     const FileId directory_id = co_await MakeDirectoryOnSet(kRootId, inode_set_index);
-    EXPECT_EQ(map.GetSetIndex(GetSlot(MakeInodeKey(directory_id))), inode_set_index);
+    EXPECT_EQ(map.GetInitialSetIndex(GetSlot(MakeInodeKey(directory_id))), inode_set_index);
     co_await Sleep(3s);
     Session& reader = cluster_.AddClient("reader").GetSession();
     Attributes previous = (co_await GetAttributes(reader, directory_id)).value();
@@ -70,7 +70,7 @@ class UnlinkedServersTest : public testing::Test, public SparesRun {
   Task<bool> CheckAbandonedRenameIsVisible() {
     const ClusterMap& map = client_.GetSession().cluster.map;
     FileId directory_id = 0;
-    while (directory_id == 0 || map.GetSetIndex(GetSlot(MakeGuardKey(directory_id, 0))) != 0)
+    while (directory_id == 0 || map.GetInitialSetIndex(GetSlot(MakeGuardKey(directory_id, 0))) != 0)
       directory_id = co_await MakeDirectory(FindLocationOnSet(kRootId, 0), 1);
     co_await MakeFile({directory_id, "frame"}, "content");
     co_await Sleep(3s);

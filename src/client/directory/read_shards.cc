@@ -36,7 +36,7 @@ Task<Result<ShardLists>> FetchShards(Session& session, ReplicaSet& set, ReadShar
     const GatherPlan plan{attempt_index == 0 ? set.OrderVoters() : set.OrderReplicas(attempt_index)};
     if (co_await call.Gather(plan, has_quorum)) co_return std::move(call.replies);
     if (call.IsWrongSet()) co_return MakeRedirectError(set, request.keys.front());
-    if (!co_await retry.BackOff()) break;
+    if (call.GetParkedCount() > 0 || !co_await retry.BackOff()) break;
   }
   co_return set.MakeNoQuorumError();
 }
@@ -124,7 +124,11 @@ Task<Result<>> ReadMovedShard(Session& session, Key guard_key, Clock known_clock
 Task<Result<>> ReadShardsOfSet(Session& session, ReplicaSet& set, const std::vector<Key>& guard_keys,
                                const DirectorySummary& known) {
   const Result<ShardLists> lists = co_await FetchShards(session, set, {guard_keys, /*is_observation=*/true});
-  if (!lists && lists.error().code != kIsRedirected) co_return tl::unexpected(lists.error());
+  // One slot that has moved or is closed fails the whole request.
+  const auto is_closed = [&](const Key& key) { return !session.cluster.IsKeyAvailable(key); };
+  if (!lists && lists.error().code != kIsRedirected &&
+      (!set.HasQuorum() || std::ranges::none_of(guard_keys, is_closed)))
+    co_return tl::unexpected(lists.error());
   TaskGroup reads(session.scheduler);
   for (size_t index = 0; index < guard_keys.size(); ++index) {
     const Clock known_clock = FindShardState(known.shards, GetSlot(guard_keys[index])).clock;

@@ -154,7 +154,7 @@ Task<Result<Buffer>> ReadLeasedPages(Request& request, NodeId node_id, FileInfo 
     const Result<Buffer> result = co_await TryReadLeasedPages(request, node_id, info, range);
     const ReplicaSet& set = request.session.cluster.GetSetOfKey(key);
     const bool is_transient = HasErrorCode(result, EROFS) || HasErrorCode(result, EBUSY) ||
-                              (HasErrorCode(result, EIO) && !set.HasQuorum());
+                              (HasErrorCode(result, EIO) && !request.session.cluster.IsKeyAvailable(key));
     if (!is_transient || adapter.is_stopping || set.IsMisconfigured() || request.call.PollInterrupt() ||
         co_await IsCallerSplicing(request))
       co_return result;

@@ -1,6 +1,12 @@
 #include "server/node/gate_rules.h"
 
 namespace mendfs {
+namespace {
+
+// The caller must get the refusal before its round times out, to treat the slot as in an outage.
+constexpr int kParkTimeoutDivisor = 4;
+
+}  // namespace
 
 GateVerdict CheckGates(const SlotGates& gates, const GatedRequest& request) {
   GateVerdict verdict;
@@ -23,7 +29,8 @@ Task<GateVerdict> WaitForGates(Replica& replica, const GatedRequest& request) {
     if (verdict.status != Status::kPending) co_return verdict;
     const bool is_importing = replica.gates.IsForeign(verdict.slot);
     const TimePoint deadline =
-        start_time + (is_importing ? replica.timing.lock_duration : replica.timing.round_timeout);
+        start_time +
+        (is_importing ? replica.timing.lock_duration : replica.timing.round_timeout / kParkTimeoutDivisor);
     if (replica.scheduler.GetTime() >= deadline)
       co_return GateVerdict{is_importing ? Status::kWrongSet : Status::kBusy, verdict.slot};
     co_await replica.gates.WaitForChange(deadline);

@@ -247,6 +247,7 @@ Task<> Server::Serve(Caller caller, RequestType request) {
       if (verdict.status != Status::kOk || !can_answer()) {
         outcome = tl::unexpected(verdict.status);
         if (verdict.status == Status::kWrongSet) redirect = replica_.gates.FindLocation(verdict.slot);
+        if (verdict.status == Status::kBusy) redirect = SlotLocation{verdict.slot};
         break;
       }
       const uint64_t change_count = CountGateChanges(replica_.gates, gated);

@@ -76,7 +76,7 @@ Result<> FrameNamespace::AddDirectories(const Client& client, size_t first_numbe
 }
 
 bool FrameNamespace::IsInSelectedSet(std::string_view key) const {
-  return !set_index_ || cluster_map_.GetSetIndex(GetSlot(key)) == *set_index_;
+  return !set_index_ || cluster_map_.GetInitialSetIndex(GetSlot(key)) == *set_index_;
 }
 
 std::string FrameNamespace::MakePath(size_t directory_index, std::string_view stem) const {
