@@ -143,10 +143,13 @@ class StoreLossTest : public ::testing::Test, public DirectedRun {
     const std::vector<FileId> file_ids = co_await write_frames;
     co_await Sleep(5s);
     HostLink& link = cluster_.fabric.GetLink(GetServer(0).host);
-    link.send_bytes_per_second = kMebibyte;
+    // Server 2 could otherwise copy every blob from server 1.
+    HostLink& second_link = cluster_.fabric.GetLink(GetServer(1).host);
+    link.send_bytes_per_second = second_link.send_bytes_per_second = kMebibyte;
     GetServer(2).Start();
     co_await Sleep(5s);
     RestartWithEmptyDisk(1);
+    second_link = {};
     co_await WaitUntilVoting(1);
     GetServer(0).Crash(CrashType::kProcess);
     load_.CancelAll();
