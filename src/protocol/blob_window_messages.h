@@ -45,6 +45,8 @@ struct ReadBlobWindowRequest {
   uint64_t window_id = 0;
   std::vector<uint32_t> blob_indexes;  // At most kMaxBatchCount, and kMaxBatchBytes of blobs.
   bool is_last = false;                // The server may drop the window.
+  // Empty, or for each of `blob_indexes` the offset in its blob from which the caller lacks the listed bytes.
+  std::vector<uint32_t> offsets;
 };
 
 }  // namespace mendfs

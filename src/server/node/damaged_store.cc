@@ -202,17 +202,14 @@ class OldStores {
     std::vector<ListedBlob> listed_blobs(candidates.size());
     std::ranges::transform(candidates, listed_blobs.begin(), make_listed_blob);
     WindowInstaller installer = server_.MakeWindowInstaller();
-    std::vector<uint32_t> indexes;
-    std::vector<BlobBytes> blobs;
     for (const uint32_t index : co_await installer.SelectBlobs(listed_blobs, /*filter=*/{})) {
       std::optional<BlobBytes> bytes = ExtractFragment(segment, candidates[index]);
       if (!bytes) continue;
       if (!HasSpaceForImport(has_all_records)) co_return false;
       CountBranch("blob imported from a store that was set aside");
-      indexes.push_back(index);
-      blobs.push_back(std::move(*bytes));
+      // Each blob counts against the space before the next check, because a step can exceed a small reserve.
+      imported_bytes_ += co_await installer.StoreBlobs({&index, 1}, std::vector(1, *bytes));
     }
-    imported_bytes_ += co_await installer.StoreBlobs(indexes, std::move(blobs));
     has_detached_fragments_ |= installer.GetDetachedBytes() > 0;
     co_await server_.GetStore().WaitUntilDurable(server_.GetStore().GetPosition());
     co_return true;

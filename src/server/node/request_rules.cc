@@ -178,7 +178,8 @@ bool HasValidFields(const ListBlobWindowRequest& request) {
 }
 
 bool HasValidFields(const ReadBlobWindowRequest& request) {
-  return request.blob_indexes.size() <= kMaxBatchCount;
+  return request.blob_indexes.size() <= kMaxBatchCount &&
+         (request.offsets.empty() || request.offsets.size() == request.blob_indexes.size());
 }
 
 }  // namespace

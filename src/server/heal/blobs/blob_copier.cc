@@ -14,7 +14,8 @@ namespace {
 constexpr size_t kMaxRangeBlobCount = 128;
 constexpr size_t kMaxRequestedCount = 8;
 
-// Returns the stored size if the rest of `prefix` can be appended there, and otherwise 0.
+}  // namespace
+
 uint32_t GetCopyOffset(Store& store, const BlobPrefix& prefix) {
   const uint32_t size = store.GetBlobSize(prefix.key);
   return size < prefix.size && store.CanAppendBlob(prefix.key, BlobBytes(0, size, {}, {})) ? size : 0;
@@ -26,8 +27,6 @@ bool HasBlobRange(Store& store, const Key& key, const BlobRange& range) {
         return stored.begin <= range.offset && range.offset + range.length <= stored.end;
       });
 }
-
-}  // namespace
 
 HealLock::~HealLock() {
   for (const std::string& blob_key : blob_keys_) copier_.locked_blob_keys_.erase(blob_key);

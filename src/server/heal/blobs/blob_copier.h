@@ -32,6 +32,8 @@ class HealLock {
 };
 
 std::vector<std::string> MakeBlobKeys(const Key& key, std::span<const BlobId> blob_ids);
+// Returns the stored size if the rest of `prefix` can be appended there, and otherwise 0.
+uint32_t GetCopyOffset(Store& store, const BlobPrefix& prefix);
 
 class BlobCopier {
  public:

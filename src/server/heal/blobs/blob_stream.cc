@@ -51,7 +51,8 @@ Task<Result<>> ReadBlobs(BlobSource server, const BlobWindowListing& listing, Re
   for (size_t rank = 0; rank < output.size(); ++rank) {
     const ListedBlob& blob = listing.blobs[request.blob_indexes[rank]];
     output[rank] = std::move((*blobs)[rank]);
-    if (output[rank].GetSize() != blob.GetSize() || !output[rank].StartsAt(blob.prefix.key, blob.offset))
+    if (output[rank].GetEnd() != blob.prefix.size ||
+        !output[rank].StartsAt(blob.prefix.key, request.offsets[rank]))
       co_return MakeError(EBADMSG);
   }
   co_return {};
@@ -255,6 +256,11 @@ Task<Result<std::vector<BlobBytes>>> BlobStream::FetchBlobs(Source& source, cons
     const std::span<const uint32_t> part = indexes.subspan(begin, count);
     ReadBlobWindowRequest request{
         listing.window_id, {part.begin(), part.end()}, is_last && begin + count == indexes.size()};
+    // The windows of two sources end at different offsets of a growable blob.
+    for (const uint32_t index : part) {
+      const auto& [prefix, offset] = listing.blobs[index];
+      request.offsets.push_back(std::max(offset, GetCopyOffset(replica_.store, prefix)));
+    }
     reads.Spawn(
         ReadBlobs(source.server, listing, std::move(request), std::span(blobs).subspan(begin, count)));
     begin += count;

@@ -41,7 +41,11 @@ Outcome<ReadBlobWindowRequest::Reply> BlobWindowServer::ReadWindow(const ReadBlo
   size_t byte_count = 0;
   for (const uint32_t index : request.blob_indexes) {
     if (index >= window->blobs.size()) return tl::unexpected(Status::kMalformed);
-    byte_count += reply.emplace_back(window->blobs[index]).GetSize();
+    const BlobBytes& bytes = window->blobs[index];
+    const uint32_t offset = request.offsets.empty() ? bytes.GetOffset() : request.offsets[reply.size()];
+    if (offset < bytes.GetOffset() || offset >= bytes.GetEnd()) return tl::unexpected(Status::kMalformed);
+    reply.push_back(offset == bytes.GetOffset() ? bytes : bytes.Slice(offset, bytes.GetEnd() - offset));
+    byte_count += reply.back().GetSize();
     if (byte_count > kMaxBatchBytes) return tl::unexpected(Status::kMalformed);
   }
   window->use_time = replica_.scheduler.GetTime();
