@@ -20,6 +20,8 @@ Task<bool> FaultInjector::InjectFaultAtMoveStep(const std::vector<uint32_t>& wei
       {"freeze until a step", &FaultInjector::FreezeServerUntilMoveStep, true},
       {"freeze", &FaultInjector::FreezeServer, true},
       {"crash", &FaultInjector::CrashServer, true},
+      {"wipe", &FaultInjector::WipeDisk, true, DiskDamage::kEndsWithRebuild},
+      {"replace a machine", &FaultInjector::ReplaceMachine, true, DiskDamage::kEndsWithRebuild},
   });
   if (!co_await moves_->WaitForStep(random_.DrawElement(kMoveSteps),
                                     scenario_.cluster.timing.operation_timeout))

@@ -144,6 +144,7 @@ void AddMoves(Random& random, Scenario& scenario) {
   scenario.moves = {.round_count = random.DrawOneOf<size_t>({2, 3, 5, 8}),
                     .paces_workload = random.DrawChance(0.8),
                     .focuses_faults = random.DrawChance(0.8)};
+  scenario.workload.favors_open_files = random.DrawChance(0.15);
   scenario.max_import_bytes = random.DrawOneOf<size_t>({1, 200, SIZE_MAX});
 }
 

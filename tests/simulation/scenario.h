@@ -38,6 +38,7 @@ struct WorkloadOptions {
   bool has_kernel_caches = false;
   // The first client uses no leases, and its clock stops while it is frozen.
   bool has_virtual_machine = false;
+  bool favors_open_files = false;  // Most actions of Focus::kGeneral then create or hold files.
   size_t client_count = 1;
   size_t tasks_per_client = 1;
   size_t operation_count = 0;

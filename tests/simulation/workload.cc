@@ -100,7 +100,11 @@ void Workload::DrawActions() {
                                &Workload::RunScatteredWrites};
   }(std::make_index_sequence<kOperationTypeCount>());
   action_weights_ = DrawWeights(random_, actions_.size());
-  if (random_.DrawChance(0.25)) {
+  if (options_.favors_open_files) {
+    actions_.insert(actions_.end(), {&Workload::RunFramePublication, &Workload::RunOpenHandle});
+    action_weights_.insert(action_weights_.end(), {30, 30});
+    remaining_long_handle_count_ = 6;
+  } else if (random_.DrawChance(0.25)) {
     // Without operations on names, all clients keep working on the first few files.
     std::fill_n(action_weights_.begin(), static_cast<size_t>(kGetAttributes), 0);
     std::fill(action_weights_.begin() + kOperationTypeCount, action_weights_.end() - 2, 0);
