@@ -80,7 +80,7 @@ class GateRecovery {
     const SlotGate gate = context_.replica.gates.Get(slot);
     const SlotLocation location = GetLocation(slot);
     return IsClaimed(gate) || HasMissedDeparture(gate, location) || HasMissedArrival(gate, location) ||
-           HasMissedClaim(gate, location);
+           HasMissedClaim(gate, location) || (gate.keeps_orphans && !gate.IsForeign());
   }
 
   SetRegisters& GetRegisters(size_t set_index) {
@@ -132,8 +132,9 @@ class GateRecovery {
         // The location may come from the import of the next move.
         gate.state = GateState::kOwned;
         gate.move_id = location.move_id + 1;
-        gate.keeps_orphans = false;
       }
+      // The source may have ended the grace period in the lost state, and would not do so again.
+      if (!gate.IsForeign()) gate.keeps_orphans = false;
     }));
     co_return {};
   }
