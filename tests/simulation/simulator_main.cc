@@ -145,8 +145,8 @@ class SeedSearch {
     }
   }
 
-  // Returns the number of failed seeds.
-  uint64_t Execute() {
+  // Returns whether all seeds have passed.
+  bool Execute() {
     const auto start_time = std::chrono::steady_clock::now();
     std::vector<std::jthread> threads(options_.thread_count);
     for (std::jthread& thread : threads) thread = std::jthread([this] { RunSeeds(); });
@@ -154,12 +154,26 @@ class SeedSearch {
     if (options_.prints_counts) {
       for (const auto& [name, count] : event_counts_) fmt::print("{:12} {}\n", count, name);
     }
+    if (options_.run.moves_slots) {
+      fmt::print("{} moves committed, {} seals aborted, {} imports cancelled\n",
+                 event_counts_["move: committed"], event_counts_["move: aborted"],
+                 event_counts_["move: cancelled"]);
+    }
     const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
     fmt::print("{} seeds in {:.1f} s, {} failed\n", finished_count_, elapsed.count(), failure_count_.load());
-    return failure_count_;
+    return failure_count_ == 0 && !LacksMoves();
   }
 
  private:
+  // Such a search proves nothing about moves. A seed commits about five.
+  bool LacksMoves() {
+    constexpr uint64_t kMinSeedCount = 20;
+    const bool lacks_moves = options_.run.moves_slots && finished_count_ >= kMinSeedCount &&
+                             event_counts_["move: committed"] < finished_count_;
+    if (lacks_moves) fmt::print("expected at least one committed move per seed on average\n");
+    return lacks_moves;
+  }
+
   void RunSeeds() {
     while (failure_count_ < options_.max_failure_count) {
       const uint64_t index = next_index_++;
@@ -235,5 +249,5 @@ int main(int argument_count, char** arguments) {
   std::ignore = std::setvbuf(stdout, nullptr, _IOLBF, 0);
   std::ignore = std::signal(SIGABRT, mendfs::ReportCrash);
   std::ignore = std::signal(SIGSEGV, mendfs::ReportCrash);
-  return mendfs::SeedSearch(options).Execute() == 0 ? 0 : 1;
+  return mendfs::SeedSearch(options).Execute() ? 0 : 1;
 }
