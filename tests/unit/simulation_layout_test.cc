@@ -36,6 +36,7 @@ class SimulatedLayoutTest : public testing::Test, public SparesRun {
   Task<std::vector<size_t>> FetchTargetCounts() {
     std::vector<size_t> counts;
     const RebalanceStatus status = (co_await FetchRebalanceStatus(session_)).value();
+    counts.reserve(status.sets.size());
     for (const SetProgress& set : status.sets) counts.push_back(set.target_slot_count);
     co_return counts;
   }
@@ -111,6 +112,21 @@ TEST_F(SimulatedLayoutTest, ASpareWithTheOriginalConfigurationServesAnAddedSet) 
     GetServer(7).Crash(CrashType::kProcess);
     EXPECT_EQ(co_await ReadFile("frame"), 0);
     GetServer(7).Start();
+  };
+  ExpectCorrectRun(scenario());
+}
+
+TEST_F(SimulatedLayoutTest, AServerThatMissedItsReplacementBecomesASpareAfterItsSetIsRemoved) {
+  const auto scenario = [&]() -> Task<> {
+    const size_t set_index = co_await AddSimulatedSet(session_, cluster_);
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    GetServer(8).Crash(CrashType::kProcess);
+    EXPECT_TRUE(co_await WaitForState(6, ReplicaState::kVoting));
+    EXPECT_TRUE(co_await DrainSet(session_, set_index));
+    EXPECT_TRUE(co_await RemoveSet(session_, set_index));
+    for (const size_t index : {6, 7, 9}) GetServer(index).Crash(CrashType::kProcess);
+    GetServer(8).Start();
+    EXPECT_TRUE(co_await WaitForState(8, ReplicaState::kSpare));
   };
   ExpectCorrectRun(scenario());
 }

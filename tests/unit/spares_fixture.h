@@ -22,8 +22,9 @@ class SparesRun : public DirectedRun, public TestHooks {
   explicit SparesRun(size_t set_count = 1, size_t spare_count = 2,
                      std::optional<SafetyRule> disabled_rule = std::nullopt)
       : SparesRun({.set_count = set_count, .spare_count = spare_count}, disabled_rule) {}
-  explicit SparesRun(SimulatedClusterOptions options, std::optional<SafetyRule> disabled_rule = std::nullopt)
-      : DirectedRun(SetReplaceAfter(std::move(options))), disabled_rule_(disabled_rule) {
+  explicit SparesRun(const SimulatedClusterOptions& options,
+                     std::optional<SafetyRule> disabled_rule = std::nullopt)
+      : DirectedRun(SetReplaceAfter(options)), disabled_rule_(disabled_rule) {
     test_hooks = this;
   }
   ~SparesRun() override { test_hooks = nullptr; }

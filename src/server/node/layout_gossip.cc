@@ -22,6 +22,7 @@ Task<> LayoutGossip::Run() {
   tasks_.Spawn(PollRegister());
   tasks_.Spawn(VisitServers());
   tasks_.Spawn(ActivateOwnSet());
+  tasks_.Spawn(LeaveRemovedSet());
 }
 
 Task<> LayoutGossip::ForwardChanges(ClusterClient& source, ClusterClient& destination) {
@@ -70,6 +71,22 @@ Task<> LayoutGossip::VisitServers() {
     co_await SendSlotMap(cluster_, index, {map.encoded_layout});
     co_await scheduler.Sleep(cluster_.timing.reachability_interval);
   }
+}
+
+// A server that was replaced while it was cut off is not removed with its set, and no peer is left to tell it
+// so.
+Task<> LayoutGossip::LeaveRemovedSet() {
+  Identity& identity = context_.replica.identity;
+  const ClusterMap& map = cluster_.map;
+  while (map.GetLayout().GetSetState(identity.GetSetIndex()) != SetState::kRemoved)
+    co_await cluster_.map_changed.Wait();
+  if (map.IsServerRemoved(identity.GetMetadata().server_index)) {
+    spdlog::info("set {} has been removed, so this server may be stopped and erased", identity.GetSetIndex());
+    co_return;
+  }
+  spdlog::info("set {} has been removed without this server, which erases its store and becomes a spare",
+               identity.GetSetIndex());
+  identity.Stop({kReleaseCode});
 }
 
 // `set add` precedes the start of the servers, so only they can tell when their capacity is known.

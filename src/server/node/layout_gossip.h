@@ -21,6 +21,7 @@ class LayoutGossip {
   Task<> PollRegister();
   Task<> VisitServers();
   Task<> ActivateOwnSet();
+  Task<> LeaveRemovedSet();
 
   HealContext& context_;
   ClusterClient& cluster_ = context_.GetSession().cluster;

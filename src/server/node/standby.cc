@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "client/health/heal_barrier.h"
 #include "cluster/incident_log.h"
+#include "cluster/layout.h"
 #include "register/membership_proposer.h"
 #include "rpc/call.h"
 #include "rpc/rpc_server.h"
@@ -416,8 +417,9 @@ class Standby {
 
   Result<> CheckRelease() {
     const size_t set_index = metadata_.member_index / kReplicaCount;
-    if (has_passed_barriers_ || cluster_.map.IsSetRemoved(set_index) ||
-        !IsEnabled(SafetyRule::kReleaseNeedsBarriers)) {
+    // The layout decides, because a mistake in a configuration file must erase nothing.
+    const bool is_set_removed = cluster_.map.GetLayout().GetSetState(set_index) == SetState::kRemoved;
+    if (has_passed_barriers_ || is_set_removed || !IsEnabled(SafetyRule::kReleaseNeedsBarriers)) {
       RETURN_IF_ERROR(CheckStoreIsErasable());
       CountBranch("retired member released");
       spdlog::info("set {} has three copies without this server, which erases its store and becomes a spare",
