@@ -48,7 +48,7 @@ class SlotMoveRun : public DirectedRun {
   static constexpr size_t kSourceSet = 0;
   static constexpr size_t kDestinationSet = 1;
 
-  explicit SlotMoveRun(uint64_t seed = 1) : DirectedRun({.added_set_count = 1}, seed) {}
+  explicit SlotMoveRun(const SimulatedClusterOptions& options = {.added_set_count = 1}) : DirectedRun(options) {}
 
   Task<> AddDestination() {
     co_await AddSimulatedSet(admin_, cluster_);
