@@ -1,11 +1,13 @@
-// The progress of a set's slot moves, and the request that tells when a moved slot has no open file left.
+// The progress of a set's slot moves, and the requests that a mover sends to the replicas of its own set.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "protocol/value.h"
 
 namespace mendfs {
 
@@ -48,6 +50,18 @@ struct GetMoveStatusRequest {
 struct ListClosedSlotsRequest {
   using Reply = std::vector<Slot>;
   std::vector<Slot> slots;  // At most kSlotCount.
+};
+
+// Makes the replica send an import to another set, with the bytes of the value's new_blobs from its own
+// store. Needs the admin key.
+struct ForwardImportRequest {
+  using Reply = bool;  // Two replicas have stored it.
+  uint32_t set_index = 0;
+  MoveId move_id = 0;
+  Key key;
+  Record record;
+  std::optional<Version> predecessor;
+  bool is_tombstone = false;
 };
 
 }  // namespace mendfs

@@ -82,6 +82,7 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<ImportSlotStateRequest>{153},
     CodeOf<GetMoveStatusRequest>{160},
     CodeOf<ListClosedSlotsRequest>{161},
+    CodeOf<ForwardImportRequest>{162},
     CodeOf<GetSlotMapRequest>{168},
     CodeOf<MergeSlotMapRequest>{169},
     CodeOf<ReadUsageRequest>{170},

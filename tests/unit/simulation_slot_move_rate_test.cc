@@ -19,10 +19,14 @@ struct MoveRateCase {
 // Its operations bypass the recorded history, so it removes its files before the final check.
 class MoveRateTest : public testing::TestWithParam<MoveRateCase>, public SlotMoveRun {
  protected:
-  MoveRateTest() : SlotMoveRun({.added_set_count = 1, .store = {.memory_bytes = 16U << 20U}, .disk = {.capacity_bytes = uint64_t{16} << 30U, .max_latency = 100us}}) {}
+  MoveRateTest()
+      : SlotMoveRun({.added_set_count = 1,
+                     .store = {.memory_bytes = 16U << 20U},
+                     .disk = {.capacity_bytes = uint64_t{16} << 30U, .max_latency = 100us}}) {}
 
   Task<> WriteFile(Location location, size_t size) {
-    const FileId file_id = (co_await Create(session_, {}, location, {.mode = S_IFREG | 0644})).value().file_id;
+    const FileId file_id =
+        (co_await Create(session_, {}, location, {.mode = S_IFREG | 0644})).value().file_id;
     for (size_t offset = 0; offset < size; offset += kMaxAtomicBytes) {
       const std::string bytes(std::min<size_t>(size - offset, kMaxAtomicBytes), 'f');
       EXPECT_TRUE(co_await Write(session_, {}, file_id, offset, Buffer::Copy(bytes)));
@@ -79,11 +83,15 @@ class MoveRateTest : public testing::TestWithParam<MoveRateCase>, public SlotMov
 
 INSTANTIATE_TEST_SUITE_P(
     Limits, MoveRateTest,
-    testing::Values(MoveRateCase{"HardDisks", kHardDiskSpeed},
-                    MoveRateCase{.name = "HardDisksUnderLoad", .disk_speed = kHardDiskSpeed, .has_load = true},
-                    MoveRateCase{.name = "SsdsUnderLoad", .disk_speed = kSolidStateSpeed, .has_load = true},
-                    MoveRateCase{.name = "LinksUnderLoad", .link_bytes_per_second = 125'000'000, .has_load = true},
-                    MoveRateCase{.name = "SmallFilesOnHardDisks", .disk_speed = kHardDiskSpeed, .file_count = 2048, .file_bytes = 32768}),
+    testing::Values(
+        MoveRateCase{"HardDisks", kHardDiskSpeed},
+        MoveRateCase{.name = "HardDisksUnderLoad", .disk_speed = kHardDiskSpeed, .has_load = true},
+        MoveRateCase{.name = "SsdsUnderLoad", .disk_speed = kSolidStateSpeed, .has_load = true},
+        MoveRateCase{.name = "LinksUnderLoad", .link_bytes_per_second = 125'000'000, .has_load = true},
+        MoveRateCase{.name = "SmallFilesOnHardDisks",
+                     .disk_speed = kHardDiskSpeed,
+                     .file_count = 2048,
+                     .file_bytes = 32768}),
     [](const auto& info) { return info.param.name; });
 
 TEST_P(MoveRateTest, ReachesFourFifthsOfARebuildAndKeepsCallsShort) {
@@ -100,7 +108,8 @@ TEST_P(MoveRateTest, ReachesFourFifthsOfARebuildAndKeepsCallsShort) {
     for (SimulatedServer& server : cluster_.servers) {
       server.disk.SetSpeed(rate_case.disk_speed);
       server.disk.SetIndexInPageCache(true);
-      cluster_.fabric.GetLink(server.host) = {rate_case.link_bytes_per_second, rate_case.link_bytes_per_second};
+      cluster_.fabric.GetLink(server.host) = {rate_case.link_bytes_per_second,
+                                              rate_case.link_bytes_per_second};
     }
     if (rate_case.has_load) tasks.Spawn(PublishRepeatedly());
     co_await Sleep(2s);

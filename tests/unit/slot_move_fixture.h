@@ -48,7 +48,8 @@ class SlotMoveRun : public DirectedRun {
   static constexpr size_t kSourceSet = 0;
   static constexpr size_t kDestinationSet = 1;
 
-  explicit SlotMoveRun(const SimulatedClusterOptions& options = {.added_set_count = 1}) : DirectedRun(options) {}
+  explicit SlotMoveRun(const SimulatedClusterOptions& options = {.added_set_count = 1})
+      : DirectedRun(options) {}
 
   Task<> AddDestination() {
     co_await AddSimulatedSet(admin_, cluster_);

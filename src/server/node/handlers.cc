@@ -4,6 +4,7 @@
 #include "cluster/layout.h"
 #include "server/heal/maintenance/lost_announcements.h"
 #include "server/heal/membership/range_export.h"
+#include "server/heal/moves/import_accept.h"
 #include "server/heal/records/record_transfer.h"
 #include "server/heal/records/undecided_keys.h"
 #include "server/node/server.h"
@@ -471,6 +472,10 @@ Task<Outcome<int64_t>> Server::Handle(const Caller& /*caller*/, const SetLeaseDe
 
 Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const ImportSlotStateRequest& request) {
   return HandleImportSlotState(replica_, request);
+}
+
+Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const ForwardImportRequest& request) {
+  return HandleForwardImport(slot_mover_.GetContext(), request);
 }
 
 Task<Outcome<MoveStatus>> Server::Handle(const Caller& /*caller*/, const GetMoveStatusRequest& /*request*/) {

@@ -131,6 +131,7 @@ class Server {
   Task<Outcome<PollTrackerReply>> Handle(const Caller& caller, const PollTrackerRequest& request);
   Task<Outcome<int64_t>> Handle(const Caller& caller, const SetLeaseDeadlineRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const ImportSlotStateRequest& request);
+  Task<Outcome<bool>> Handle(const Caller& caller, const ForwardImportRequest& request);
   Task<Outcome<MoveStatus>> Handle(const Caller& caller, const GetMoveStatusRequest& request);
   Task<Outcome<ListClosedSlotsRequest::Reply>> Handle(const Caller& caller,
                                                       const ListClosedSlotsRequest& request) const;

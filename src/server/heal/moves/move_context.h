@@ -1,6 +1,7 @@
 // What the moves, the releases and the resolver of one replica share.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "protocol/move_messages.h"
@@ -48,7 +49,8 @@ class MoveContext {
   SetReadiness readiness{heal};
   CapacityLimiter bulk_limiter{scheduler, kMaxBulkBytes};
   CapacityLimiter seal_limiter{scheduler, kMaxSealCount};
-  MoveStatus counters;  // Only its sums and maxima.
+  std::array<size_t, kReplicaCount> forwarded_bytes{};  // In flight, by source replica.
+  MoveStatus counters;                                  // Only its sums and maxima.
 
  private:
   static constexpr size_t kMaxBulkBytes = size_t{32} << 20U;  // In flight, of all slots.

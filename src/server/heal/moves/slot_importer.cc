@@ -6,13 +6,12 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "register/blob_fetch.h"
-#include "register/quorum.h"
 #include "rpc/call.h"
 #include "rpc/retry.h"
 #include "server/heal/moves/blob_difference.h"
+#include "server/heal/moves/import_accept.h"
 #include "server/heal/moves/slot_scan.h"
 #include "server/replica/blob_lists.h"
-#include "server/replica/blob_reads.h"
 
 namespace mendfs {
 namespace {
@@ -153,7 +152,7 @@ Task<Result<>> SlotImporter::AddBlobs(Transfer& transfer, std::vector<BlobId> id
   co_return {};
 }
 
-// The own disk serves the bulk copy. It may be slow, so an urgent read goes to the fastest replica.
+// The own disk may be slow, so an urgent read goes to the fastest replica.
 Task<std::vector<std::optional<BlobBytes>>> SlotImporter::ReadBlobs(const Transfer& transfer,
                                                                     std::vector<BlobId> ids) {
   std::vector<std::optional<BlobBytes>> blobs(ids.size());
@@ -162,10 +161,7 @@ Task<std::vector<std::optional<BlobBytes>>> SlotImporter::ReadBlobs(const Transf
   ReplicaSet& source = context_.GetSet(move_.source_index, transfer.priority);
   const BlobFetchOptions options{.is_repair = is_bulk, .flags = {.is_replication = true}};
   if (is_bulk) {
-    std::vector<BlobPrefix> prefixes;
-    prefixes.reserve(ids.size());
-    for (const BlobId& id : ids) prefixes.push_back(MakeBlobPrefix(transfer.key, id));
-    blobs = co_await ReadBlobPrefixes(context_.heal.replica.store, prefixes);
+    blobs = co_await ReadLocalBlobs(context_.heal.replica.store, transfer.key, ids);
   } else if (auto fetched = co_await FetchWholeBlobs(source, transfer.key, ids, options)) {
     std::ranges::move(*fetched, blobs.begin());
   }
@@ -210,46 +206,48 @@ Task<Result<>> SlotImporter::Flush(Transfer& transfer) {
   co_return result;
 }
 
-Task<Result<>> SlotImporter::SendAccept(Transfer& transfer) {
-  KeyImport& import = transfer.import;
-  Value& value = transfer.value;
-  const bool is_urgent = transfer.priority == ImportPriority::kUrgent;
-  std::vector<std::optional<BlobBytes>> blobs = co_await ReadBlobs(transfer, transfer.pending_ids);
-  AcceptRequest request{.key = transfer.key,
-                        .predecessor = std::exchange(import.version, std::nullopt),
-                        .space_need = value.IsTombstone() ? SpaceNeed::kNone : SpaceNeed::kData,
-                        .is_urgent = is_urgent};
-  request.frees_blobs = request.predecessor != Version();
-  value.new_blobs.clear();
-  for (size_t index = 0; index < blobs.size(); ++index) {
-    std::optional<BlobBytes>& bytes = blobs[index];
-    if (!bytes) {
-      import.missing_ids.insert(transfer.pending_ids[index].GetIdentity());
-      continue;
-    }
-    value.new_blobs.push_back(transfer.pending_ids[index]);
-    request.blobs.push_back(std::move(*bytes));
-  }
-  ReplicaSet& set = context_.GetSet(set_index_, transfer.priority);
-  const Version version{context_.MakeBallot(set), 1};
-  request.record = {version, Encode(value)};
-  const uint64_t byte_count = request.record.value.size() + SumBlobBytes(value.new_blobs);
-  Call call(set, std::move(request), {.import_move_id = move_.move_id});
-  const GatherPlan plan{.order = set.OrderVoters(), .initial_count = kReplicaCount};
-  if (!co_await GatherAcceptances(call, plan, set.GetCluster(), transfer.key, version.ballot)) {
-    if (call.CountStatus(Status::kStaleMove) >= kQuorumSize)
-      co_return MakeError(ESTALE, "set {} has ended the import", set_index_);
-    if (call.CountStatus(Status::kNoSpace) >= kQuorumSize)
-      co_return MakeError(ENOSPC, "set {} is full", set_index_);
-    // An invalid value of an earlier release passes with the next attempt, which has no predecessor.
-    co_return MakeError(EAGAIN, "no two replicas of set {} have accepted an import", set_index_);
-  }
-  import.version = version;
+ForwardImportRequest SlotImporter::MakeImport(Transfer& transfer) {
+  return {.set_index = static_cast<uint32_t>(set_index_),
+          .move_id = move_.move_id,
+          .key = transfer.key,
+          .record = {{context_.MakeBallot(context_.GetSet(set_index_, transfer.priority)), 1},
+                     Encode(transfer.value)},
+          .predecessor = std::exchange(transfer.import.version, std::nullopt),
+          .is_tombstone = transfer.value.IsTombstone()};
+}
+
+void SlotImporter::RecordChosenImport(Transfer& transfer, const Record& record) {
+  transfer.import.version = record.version;
+  const uint64_t byte_count = record.value.size() + SumBlobBytes(transfer.value.new_blobs);
   transfer.totals.byte_count += byte_count;
   if (set_index_ != move_.source_index) context_.counters.moved_bytes += byte_count;
-  // The slowest disk paces the copy, because heal copies no blob before the slot opens.
-  if (!is_urgent) co_await call.Gather(plan, [&] { return call.CountStatus(Status::kPending) == 0; });
-  call.SendLaterToRemainingReplicas();
+}
+
+Task<Result<>> SlotImporter::SendAccept(Transfer& transfer) {
+  std::vector<BlobId>& new_blobs = transfer.value.new_blobs;
+  if (transfer.priority == ImportPriority::kBulk && !transfer.pending_ids.empty()) {
+    new_blobs = transfer.pending_ids;
+    const ForwardImportRequest import = MakeImport(transfer);
+    if (co_await ForwardImport(context_, import, transfer.pending_bytes + kImportOverheadBytes)) {
+      RecordChosenImport(transfer, import.record);
+      co_return {};
+    }
+    CountBranch("import sent by the mover itself");
+  }
+  std::vector<std::optional<BlobBytes>> found_blobs = co_await ReadBlobs(transfer, transfer.pending_ids);
+  std::vector<BlobBytes> blobs;
+  new_blobs.clear();
+  for (size_t index = 0; index < found_blobs.size(); ++index) {
+    if (std::optional<BlobBytes>& bytes = found_blobs[index]) {
+      new_blobs.push_back(transfer.pending_ids[index]);
+      blobs.push_back(std::move(*bytes));
+    } else {
+      transfer.import.missing_ids.insert(transfer.pending_ids[index].GetIdentity());
+    }
+  }
+  const ForwardImportRequest import = MakeImport(transfer);
+  CO_RETURN_IF_ERROR(co_await SendImportAccept(context_, import, std::move(blobs), transfer.priority));
+  RecordChosenImport(transfer, import.record);
   co_return {};
 }
 

@@ -74,6 +74,9 @@ class SlotImporter {
   Task<std::optional<Extents>> LoadPage(const Transfer& transfer, BlobId id);
   // Has one accept with the pending blobs chosen.
   Task<Result<>> Flush(Transfer& transfer);
+  // With a new ballot. The outcome is unknown until RecordChosenImport.
+  ForwardImportRequest MakeImport(Transfer& transfer);
+  void RecordChosenImport(Transfer& transfer, const Record& record);
   // Fails with EAGAIN if a higher ballot may succeed.
   Task<Result<>> SendAccept(Transfer& transfer);
 

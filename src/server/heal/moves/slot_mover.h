@@ -21,6 +21,7 @@ class SlotMover {
   // has been admitted.
   Task<> Run();
   MoveStatus GetStatus();
+  MoveContext& GetContext() { return context_; }
 
  private:
   struct RunningMove {
