@@ -14,6 +14,8 @@ struct MoveRateCase {
   size_t file_count = 96;
   size_t file_bytes = 1'300'000;
   bool has_load = false;
+  uint32_t slot_count = 2;
+  double min_rate_ratio = 0.8;
 };
 
 // Its operations bypass the recorded history, so it removes its files before the final check.
@@ -34,7 +36,7 @@ class MoveRateTest : public testing::TestWithParam<MoveRateCase>, public SlotMov
   }
 
   Task<> PublishRepeatedly() {
-    const Location temporary{kRootId, "live.tmp"};
+    const Location temporary{directory_id_, "live.tmp"};
     for (; !is_stopped_; co_await user_.host.Sleep(20ms)) {
       Duration start_time = GetTime();
       const auto record_call = [&] {
@@ -45,10 +47,10 @@ class MoveRateTest : public testing::TestWithParam<MoveRateCase>, public SlotMov
       record_call();
       EXPECT_TRUE(co_await Write(session_, {}, file_id, 0, Buffer::Copy(std::string(4096, 'l'))));
       record_call();
-      EXPECT_TRUE(co_await Rename(session_, {}, temporary, {kRootId, "live"}, RenameMode::kReplace));
+      EXPECT_TRUE(co_await Rename(session_, {}, temporary, {directory_id_, "live"}, RenameMode::kReplace));
       record_call();
     }
-    EXPECT_TRUE(co_await Unlink(session_, {}, {kRootId, "live"}));
+    EXPECT_TRUE(co_await Unlink(session_, {}, {directory_id_, "live"}));
   }
 
   // Returns the bytes per second, from the first copied byte until 95% of the files' bytes.
@@ -77,30 +79,44 @@ class MoveRateTest : public testing::TestWithParam<MoveRateCase>, public SlotMov
   }
 
   Session& session_ = user_.GetSession();
+  FileId directory_id_ = 0;
   bool is_stopped_ = false;
   Duration longest_call_{};
 };
 
-INSTANTIATE_TEST_SUITE_P(
-    Limits, MoveRateTest,
-    testing::Values(
-        MoveRateCase{"HardDisks", kHardDiskSpeed},
-        MoveRateCase{.name = "HardDisksUnderLoad", .disk_speed = kHardDiskSpeed, .has_load = true},
-        MoveRateCase{.name = "SsdsUnderLoad", .disk_speed = kSolidStateSpeed, .has_load = true},
-        MoveRateCase{.name = "LinksUnderLoad", .link_bytes_per_second = 125'000'000, .has_load = true},
-        MoveRateCase{.name = "SmallFilesOnHardDisks",
-                     .disk_speed = kHardDiskSpeed,
-                     .file_count = 2048,
-                     .file_bytes = 32768}),
-    [](const auto& info) { return info.param.name; });
+// A rebuild reads in the order of the disk. The files of one slot are far apart, so a move pays a seek for
+// each blob.
+const std::vector<MoveRateCase> kRateCases{
+    {.name = "HardDisks", .disk_speed = kHardDiskSpeed, .min_rate_ratio = 0.7},
+    {.name = "HardDisksUnderLoad", .disk_speed = kHardDiskSpeed, .has_load = true, .min_rate_ratio = 0.35},
+    {.name = "SmallSlotsOnHardDisksUnderLoad",
+     .disk_speed = kHardDiskSpeed,
+     .has_load = true,
+     .slot_count = 16,
+     .min_rate_ratio = 0.35},
+    {.name = "SmallFilesOnHardDisks",
+     .disk_speed = kHardDiskSpeed,
+     .file_count = 1024,
+     .file_bytes = 32768,
+     .min_rate_ratio = 0.07},
+    {.name = "SsdsUnderLoad", .disk_speed = kSolidStateSpeed, .has_load = true},
+    {.name = "LinksUnderLoad", .link_bytes_per_second = 125'000'000, .has_load = true}};
 
-TEST_P(MoveRateTest, ReachesFourFifthsOfARebuildAndKeepsCallsShort) {
+INSTANTIATE_TEST_SUITE_P(Limits, MoveRateTest, testing::ValuesIn(kRateCases),
+                         [](const auto& info) { return info.param.name; });
+
+TEST_P(MoveRateTest, ReachesItsShareOfARebuildAndKeepsCallsShort) {
   const auto scenario = [&]() -> Task<> {
     const MoveRateCase& rate_case = GetParam();
+    const Location directory{kRootId, "frames"};
+    directory_id_ = (co_await Create(session_, {}, directory,
+                                     {.mode = S_IFDIR | 0755, .shard_count = rate_case.slot_count}))
+                        .value()
+                        .file_id;
     TaskGroup tasks(user_.host);
     for (size_t index = 0; index < rate_case.file_count; ++index) {
       co_await tasks.WaitUntilBelow(16);
-      tasks.Spawn(WriteFile({kRootId, std::to_string(index)}, rate_case.file_bytes));
+      tasks.Spawn(WriteFile({directory_id_, std::to_string(index)}, rate_case.file_bytes));
     }
     co_await tasks.WaitForAll();
     co_await AddDestination();
@@ -125,10 +141,11 @@ TEST_P(MoveRateTest, ReachesFourFifthsOfARebuildAndKeepsCallsShort) {
     RecordProperty("move_megabytes_per_second", static_cast<int>(move_rate / 1e6));
     RecordProperty("longest_call_milliseconds", static_cast<int>(longest_call_ / 1ms));
     RecordProperty("aborted_seal_count", static_cast<int>(hooks_.branch_counts["move: aborted"]));
-    EXPECT_GE(move_rate, 0.8 * rebuild_rate);
+    EXPECT_GE(move_rate, rate_case.min_rate_ratio * rebuild_rate);
     EXPECT_LT(longest_call_ / 1ms, 200);
     for (size_t index = 0; index < rate_case.file_count; ++index)
-      EXPECT_TRUE(co_await Unlink(session_, {}, {kRootId, std::to_string(index)}));
+      EXPECT_TRUE(co_await Unlink(session_, {}, {directory_id_, std::to_string(index)}));
+    EXPECT_TRUE(co_await RemoveDirectory(session_, {}, directory));
   };
   ExpectCorrectRun(scenario());
 }

@@ -63,7 +63,8 @@ Task<> SetReadiness::PollSet(size_t set_index, SetHealth& health) {
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const TimePoint deadline = context_.scheduler.GetTime() + timing.round_timeout;
     Outcome<ServerStatus> status = co_await CallReplica(set, index, StatusRequest{}, deadline);
-    if (!status) continue;
+    // The server may have left this set, and even another one since.
+    if (!status || status->GetSetIndex() != set_index) continue;
     set.MergeStatus(*status);
     statuses[index] = std::move(*status);
   }

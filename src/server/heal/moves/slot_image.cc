@@ -99,12 +99,23 @@ Task<Result<SourceState>> SlotImage::Refresh() {
   TaskGroup polls(context_.scheduler);
   for (size_t index = 0; index < kReplicaCount; ++index) polls.Spawn(RefreshReplica(index));
   co_await polls.WaitForAll();
+  co_return MergeQuorumReplies();
+}
+
+Task<Result<SourceState>> SlotImage::Poll() {
+  TaskGroup polls(context_.scheduler);
+  for (size_t index = 0; index < kReplicaCount; ++index) polls.Spawn(PollReplica(index));
+  co_await polls.WaitForAll();
+  co_return MergeQuorumReplies();
+}
+
+Result<SourceState> SlotImage::MergeQuorumReplies() const {
   ReplicaMask replicas;
   for (size_t index = 0; index < kReplicaCount; ++index)
     replicas[index] = views_[index].last_reply.has_value();
   if (replicas.count() < kQuorumSize)
-    co_return MakeError(EAGAIN, "no two replicas of set {} track the slot", move_.source_index);
-  co_return MergeReplies(replicas);
+    return MakeError(EAGAIN, "no two replicas of set {} track the slot", move_.source_index);
+  return MergeReplies(replicas);
 }
 
 Task<> SlotImage::KeepTrackersAlive() {

@@ -31,6 +31,8 @@ class SlotImage {
 
   // Scans each replica that has no tracker, and takes the changes of all. Fails unless two replicas answer.
   Task<Result<SourceState>> Refresh();
+  // The same without scans.
+  Task<Result<SourceState>> Poll();
   // Polls the trackers so that they do not expire, until it is cancelled. No other call may run meanwhile.
   Task<> KeepTrackersAlive();
   // Takes the last changes of two replicas that have the same version of the seal, which proves that version
@@ -61,6 +63,7 @@ class SlotImage {
   void AddDroppedStamps(size_t replica_index, const ShardChanges& shard);
   Task<> PollReplica(size_t replica_index, std::optional<uint64_t> seal_id = std::nullopt);
   Task<> RefreshReplica(size_t replica_index);
+  Result<SourceState> MergeQuorumReplies() const;
   Task<> PollWitness(size_t replica_index, uint64_t seal_id, Signal& polled);
   ReplicaMask FindWitnesses() const;
   SourceState MergeReplies(ReplicaMask replicas) const;

@@ -180,13 +180,17 @@ Task<Result<>> SlotMove::WaitForLeases() {
   co_return {};
 }
 
+Duration SlotMove::GetSyncLatency() {
+  return std::max(context_.GetSet(move_.source_index).GetMaxSyncLatency(),
+                  context_.GetSet(move_.destination_index).GetMaxSyncLatency());
+}
+
 // Clients wait this long if the mover dies. Only slow disks or links, which delay every call, extend it.
 Duration SlotMove::ChooseSealTimeout() {
   const Timing& timing = context_.timing;
-  const Duration sync_latency = std::max(context_.GetSet(move_.source_index).GetMaxSyncLatency(),
-                                         context_.GetSet(move_.destination_index).GetMaxSyncLatency());
   if (slow_seal_count_ == 0)
-    return std::clamp(kSyncsPerSealTimeout * sync_latency, timing.lock_duration, 2 * timing.lock_duration);
+    return std::clamp(kSyncsPerSealTimeout * GetSyncLatency(), timing.lock_duration,
+                      2 * timing.lock_duration);
   const int shift = std::clamp(slow_seal_count_ - kMaxShortSealCount + 1, 0, kMaxBackoffShift);
   return std::min(2 * timing.lock_duration * (1 << shift), timing.GetMaxSealTimeout());
 }
@@ -196,13 +200,24 @@ Task<Result<bool>> SlotMove::TrySeal() {
   const Key gate_key = MakeSlotGateKey(move_.slot);
   const TimePoint request_time = scheduler.GetTime();
   CapacityLimiter::Permit permit = co_await context_.seal_limiter.Acquire();
+  // On hard disks, each round of the seal would wait behind the copies of other slots.
+  std::optional<CapacityLimiter::Suspension> bulk_suspension;
+  if (GetSyncLatency() > context_.timing.hedge_delay) {
+    CountBranch("bulk imports wait for a seal");
+    bulk_suspension.emplace(context_.bulk_limiter);
+    co_await context_.bulk_limiter.WaitUntilUnused(scheduler.GetTime() + context_.timing.round_timeout / 2);
+  }
   if (scheduler.GetTime() - request_time > context_.timing.hedge_delay) {
     // The deadline of the leases may have passed too.
     const bool has_leases = co_await SendLeaseDeadline(Duration::zero()) > Duration::zero();
     if (has_leases || context_.IsPaused() || !context_.readiness.GetLastResult(move_.destination_index))
       co_return false;
-    CO_ASSIGN_OR_RETURN(const ImportTotals totals, co_await CopyChanges(ImportPriority::kUrgent));
-    if (!IsWithinDeltaLimit(totals) || !totals.incomplete_keys.empty()) co_return false;
+    CO_ASSIGN_OR_RETURN(const SourceState source, co_await image_.Poll());
+    std::vector<ImportItem> items = co_await ListChanges(source.replicas);
+    if (items.size() > kUrgentRoundFactor * kMaxDeltaKeyCount) co_return false;
+    CO_ASSIGN_OR_RETURN(const ImportTotals totals,
+                        co_await importer_.Import(std::move(items), source.horizon, ImportPriority::kUrgent));
+    if (!totals.incomplete_keys.empty()) co_return false;
   }
   const TaskPriority priority = scheduler.GetPriority();
   co_await scheduler.SwitchPriority(TaskPriority::kForeground);
@@ -214,6 +229,7 @@ Task<Result<bool>> SlotMove::TrySeal() {
   int64_t& longest_seal = context_.counters.longest_seal_nanoseconds;
   longest_seal = std::max(longest_seal, (scheduler.GetTime() - start_time).count());
   permit.reset();
+  bulk_suspension.reset();
   co_await scheduler.SwitchPriority(priority);
   if (result) co_return true;
   ++context_.counters.aborted_seal_count;

@@ -47,6 +47,7 @@ class SlotMove {
   Task<Result<>> CommitImage(uint64_t seal_id, Duration timeout);
   std::vector<Key> ListUndecidedEntries(ReplicaMask witnesses) const;
   Task<Result<ImportTotals>> ImportDelta(const SourceState& witnesses);
+  Duration GetSyncLatency();
   Duration ChooseSealTimeout();
   Task<> BackOff(std::string reason);
 

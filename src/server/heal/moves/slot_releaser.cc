@@ -14,6 +14,21 @@ namespace {
 
 constexpr size_t kMaxConcurrentReleases = 32;
 
+// A replica admits the late imports of a cancelled move until it has stored the cancellation.
+Task<Result<>> CheckImportsHaveEnded(MoveContext& context, Slot slot) {
+  const Key key = MakeSlotGateKey(slot);
+  Call call(context.GetSet(context.GetOwnSetIndex()), ReadRequest{key});
+  co_await call.Gather({.initial_count = kReplicaCount},
+                       [&] { return call.CountStatus(Status::kOk) == kReplicaCount; });
+  for (const std::optional<ReadReply>& reply : call.replies) {
+    const Result<Value> value = reply ? DecodeReplyValue(key, *reply, 0) : Value();
+    if (!value || value->FindGate() == nullptr || value->FindGate()->state != GateState::kMoved)
+      co_return MakeError(EAGAIN, "a replica of set {} has not cancelled the import",
+                          context.GetOwnSetIndex());
+  }
+  co_return {};
+}
+
 }  // namespace
 
 std::vector<Slot> ListClosedSlots(const HealContext& context, std::vector<Slot> slots) {
@@ -132,6 +147,8 @@ Task<> SlotReleaser::EraseSlot(std::shared_ptr<Release> release) {
   SlotImporter importer(context_, release->move, context_.GetOwnSetIndex(), check_pause);
   const auto erase_rows = [&]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await check_pause());
+    if (release->is_cancelled_import)
+      CO_RETURN_IF_ERROR(co_await CheckImportsHaveEnded(context_, release->move.slot));
     CO_ASSIGN_OR_RETURN(std::vector<Key> keys, co_await importer.ScanReplicas());
     std::vector<ImportItem> items;
     items.reserve(keys.size());
