@@ -95,8 +95,8 @@ enum class SafetyRule : uint8_t {
   kRedirectKeepsAttempt,            // A change that the move has copied is applied again.
   kReportFollowsSlot,               // The new set of a slot deletes an open file.
   kSlotReleaseNeedsBarriers,        // The source erases a slot of which the destination lacks a copy.
-  kEpochFollowsSlot,     // A file whose creation has the source's epoch cannot be opened after the move.
-  kImageRespectsGuards,  // An unchosen name appears in a removed directory.
+  kEpochFollowsSlot,                // The versions of a slot decrease at its move.
+  kImageRespectsGuards,             // An unchosen name appears in a removed directory.
   kAcknowledgeAfterSync,
   kCeilingAfterRestart,
   kFloorAfterEviction,

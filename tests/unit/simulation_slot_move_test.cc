@@ -54,8 +54,10 @@ class SlotMoveTest : public testing::Test, public SlotMoveRun {
     while ((co_await GetMoveStatus(kSourceSet)).moved_bytes < byte_count) co_await Sleep(10ms);
   }
 
-  void LimitMoverBandwidth(uint64_t bytes_per_second) {
-    cluster_.fabric.GetLink(GetMover().host).send_bytes_per_second = bytes_per_second;
+  void LimitCopyRate(uint64_t bytes_per_second) {
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      cluster_.fabric.GetLink(GetMember(kDestinationSet, index).host).receive_bytes_per_second =
+          bytes_per_second;
   }
 
   const Location unrecorded_{kRootId, "unrecorded"};
@@ -188,7 +190,7 @@ TEST_F(SlotMoveTest, LargeFileMovesOnceWhileItIsOverwrittenAndExtended) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await CreateUnrecorded(32 * kMaxAtomicBytes);
     co_await AddDestination();
-    LimitMoverBandwidth(uint64_t{60} << 20U);
+    LimitCopyRate(uint64_t{20} << 20U);
     const auto change_file = [&]() -> Task<> {
       for (; !is_stopped_; co_await user_.host.Sleep(20ms)) {
         co_await WriteUnrecorded(file_id, simulation_.GetRandom().DrawBelow(content_.size() / 2), 8192);
@@ -214,7 +216,7 @@ TEST_F(SlotMoveTest, BusySlotIsNamedAndMovesOnceItsWriterStops) {
     const FileId file_id = co_await CreateUnrecorded(4 * kMaxAtomicBytes);
     const FileId idle_id = co_await MakeFile({co_await MakeDirectory({kRootId, "idle"}), "file"}, "idle");
     co_await AddDestination();
-    LimitMoverBandwidth(uint64_t{60} << 20U);
+    LimitCopyRate(uint64_t{20} << 20U);
     const auto overwrite_file = [&]() -> Task<> {
       for (size_t index = 0; !is_stopped_; ++index) {
         const Duration start_time = GetTime();
@@ -227,8 +229,11 @@ TEST_F(SlotMoveTest, BusySlotIsNamedAndMovesOnceItsWriterStops) {
     writer.Spawn(overwrite_file());
     co_await SetSlotTargets(admin_, {GetFileSlot(file_id), GetFileSlot(idle_id)}, kDestinationSet);
     MoveStatus status;
-    for (; status.blocked_slots.empty(); status = co_await GetMoveStatus(kSourceSet)) co_await Sleep(100ms);
-    EXPECT_THAT(status.blocked_slots[0].reason, testing::HasSubstr("faster than it is copied"));
+    do {
+      co_await Sleep(100ms);
+      status = co_await GetMoveStatus(kSourceSet);
+    } while (status.blocked_slots.empty() && status.slots_to_move > 0);
+    EXPECT_THAT(status.blocked_slots.at(0).reason, testing::HasSubstr("faster than it is copied"));
     EXPECT_EQ(status.blocked_slots[0].first_slot, GetFileSlot(file_id));
     EXPECT_EQ(status.slots_to_move, 1);
     is_stopped_ = true;
@@ -243,7 +248,7 @@ TEST_F(SlotMoveTest, PauseStopsACopyAndResumeContinuesIt) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await CreateUnrecorded(16 * kMaxAtomicBytes);
     co_await AddDestination();
-    LimitMoverBandwidth(uint64_t{30} << 20U);
+    LimitCopyRate(uint64_t{10} << 20U);
     co_await SetSlotTargets(admin_, {GetFileSlot(file_id)}, kDestinationSet);
     co_await WaitForCopiedBytes(4 * kMaxAtomicBytes);
     EXPECT_TRUE(co_await PauseRebalance(admin_));
@@ -267,7 +272,7 @@ TEST_F(SlotMoveTest, CancelledImportFreesTheDestination) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await CreateUnrecorded(16 * kMaxAtomicBytes);
     co_await AddDestination();
-    LimitMoverBandwidth(uint64_t{30} << 20U);
+    LimitCopyRate(uint64_t{10} << 20U);
     co_await SetSlotTargets(admin_, {GetFileSlot(file_id)}, kDestinationSet);
     co_await WaitForCopiedBytes(4 * kMaxAtomicBytes);
     co_await SetSlotTargets(admin_, {GetFileSlot(file_id)}, kSourceSet);
@@ -285,7 +290,7 @@ TEST_F(SlotMoveTest, CopyYieldsToTheRebuildOfADestinationMemberAndRestarts) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await CreateUnrecorded(16 * kMaxAtomicBytes);
     co_await AddDestination();
-    LimitMoverBandwidth(uint64_t{15} << 20U);
+    LimitCopyRate(uint64_t{5} << 20U);
     co_await SetSlotTargets(admin_, {GetFileSlot(file_id)}, kDestinationSet);
     co_await WaitForCopiedBytes(2 * kMaxAtomicBytes);
     SimulatedServer& member = GetMember(kDestinationSet, 0);

@@ -117,6 +117,7 @@ Task<Result<MoveIdentity>> ClaimSlot(MoveContext& context, Slot slot, size_t des
     return true;
   };
   CO_RETURN_IF_ERROR(co_await ChangeGate(context, move.source_index, slot, claim_source));
+  CountBranch("move id taken");
   CO_RETURN_IF_ERROR(co_await ChangeGate(context, destination_index, slot, claim_destination));
   CountBranch("move: claimed");
   co_return move;
@@ -168,6 +169,7 @@ Task<Result<>> ResolveSeal(MoveContext& context, Slot slot, uint64_t seal_id) {
   const size_t set_index = context.GetOwnSetIndex();
   const auto abort_seal = [&](SlotGate& gate) {
     if (gate.state != GateState::kSealed || gate.seal_id != seal_id) return false;
+    CountBranch("abort of a seal proposed");
     // A replica serves as soon as it has stored kOwned, so the commit must be impossible by then.
     gate.state = IsEnabled(SafetyRule::kReopenFollowsChosenAbort) ? GateState::kAborted : GateState::kOwned;
     return true;
