@@ -1,8 +1,11 @@
 # The statically linked client, and its archive and RPM: `./dev package`. It links the objects of mendfs,
 # without the server commands. See journal/client-packages.md.
-add_executable(mendfs_static checksum_dispatch.cc compiled_libraries.cc name_services.cc
-                             ${PROJECT_SOURCE_DIR}/src/allocator/options.cc
+add_executable(mendfs_static compiled_libraries.cc name_services.cc ${PROJECT_SOURCE_DIR}/src/allocator/options.cc
                              $<TARGET_OBJECTS:mendfs_commands>)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_sources(mendfs_static PRIVATE checksum_avx2.cc checksum_dispatch.cc)
+  set_source_files_properties(checksum_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+endif()
 # The sanitizers need dynamic linking.
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   set_target_properties(mendfs_static PROPERTIES EXCLUDE_FROM_ALL ON)

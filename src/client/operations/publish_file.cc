@@ -52,9 +52,25 @@ struct FirstChunks {
   std::vector<Buffer> chunks;
   std::array<uint64_t, kFirstAcceptChunkCount + 1> offsets{};  // Also of what follows the chunks.
   bool is_complete = false;
+
+  // Returns false for the end of the content, and for a chunk beyond the first accept.
+  bool TryAddChunk(uint64_t offset, const Buffer& chunk) {
+    offsets[chunks.size()] = offset;
+    is_complete = chunk.GetSize() == 0;
+    if (is_complete || chunks.size() == kFirstAcceptChunkCount) return false;
+    chunks.push_back(chunk);
+    return true;
+  }
+
+  void AddEdits(Proposal& proposal) const {
+    for (size_t index = 0; index < chunks.size(); ++index)
+      AddDataEdit(proposal, offsets[index], chunks[index]);
+    ModifyInode(proposal).size = offsets[chunks.size()];
+  }
 };
 
-Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileId file_id, Buffer chunk) {
+Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileId file_id, Buffer chunk,
+                                    const FileCopy* copy) {
   const Credentials root;  // Keeps the setuid and setgid bits.
   TaskGroup writes(session.scheduler);
   Result<> result;
@@ -71,7 +87,11 @@ Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileI
     chunk = next_chunk.value_or(Buffer());
   }
   co_await writes.WaitForAll();
-  co_return result;
+  if (!result || copy == nullptr) co_return result;
+  const AttributeChanges changes{.size = reader.GetChunkOffset(),
+                                 .modification_time = copy->attributes.modification_time};
+  CO_RETURN_IF_ERROR(MarkNotApplied(co_await SetAttributes(session, root, file_id, changes)));
+  co_return {};
 }
 
 Task<Result<>> OpenDestination(Session& session, const Credentials& credentials, const Location& location,
@@ -89,15 +109,11 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
                                       const FileCopy* copy, FirstChunks& first) {
   LinkRequest request{.mode = mode, .is_first_link = true};
   CO_RETURN_IF_ERROR(co_await OpenDestination(session, credentials, location, request));
-
   ChunkReader reader(read_content, copy);
   Buffer chunk;
   while (!first.is_complete) {
     CO_ASSIGN_OR_RETURN(chunk, co_await reader.ReadChunk());
-    first.offsets[first.chunks.size()] = reader.GetChunkOffset();
-    first.is_complete = chunk.GetSize() == 0;
-    if (first.is_complete || first.chunks.size() == kFirstAcceptChunkCount) break;
-    first.chunks.push_back(chunk);
+    if (!first.TryAddChunk(reader.GetChunkOffset(), chunk)) break;
   }
   const bool is_complete = first.is_complete;
   const FileId project_id = request.directory->project_id;
@@ -120,9 +136,7 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     proposal.Modify().content = MakeInode(credentials, *request.directory, S_IFREG | (permissions & ALLPERMS),
                                           session.scheduler.GetWallTime());
     if (copy != nullptr) CopyInodeAttributes(copy->attributes, ModifyInode(proposal));
-    for (size_t index = 0; index < first.chunks.size(); ++index)
-      AddDataEdit(proposal, first.offsets[index], first.chunks[index]);
-    ModifyInode(proposal).size = first.offsets[first.chunks.size()];
+    first.AddEdits(proposal);
     if (is_complete) link = AnnounceLink(session, proposal, request);
     attributes = MakeAttributes(request.file_id, ModifyInode(proposal));
     return {};
@@ -141,24 +155,19 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
   CO_RETURN_IF_ERROR(
       MarkNotApplied(co_await session.file_ids.PlaceFile(GetSlot(request.entry_key), 1, store_file)));
   if (!is_complete) {
-    CO_RETURN_IF_ERROR(co_await WriteRemainingChunks(session, reader, request.file_id, chunk));
-    if (copy != nullptr) {
-      const AttributeChanges changes{.size = reader.GetChunkOffset(),
-                                     .modification_time = copy->attributes.modification_time};
-      CO_RETURN_IF_ERROR(MarkNotApplied(co_await SetAttributes(session, {}, request.file_id, changes)));
-    }
+    CO_RETURN_IF_ERROR(co_await WriteRemainingChunks(session, reader, request.file_id, chunk, copy));
     CO_ASSIGN_OR_RETURN(attributes, co_await GetAttributes(session, request.file_id));
     CO_RETURN_IF_ERROR(co_await link_permit.Acquire(kMaxConcurrentLinks));
   }
   // The content can take any time, during which the directory may have been moved or made read-only.
   const Key announced_key = request.entry_key;
-  Location final_location = location;
-  if (resolve_again) {
-    CO_ASSIGN_OR_RETURN(final_location, MarkNotApplied(co_await resolve_again()));
-  }
+  Result<Location> final_location = location;
+  if (resolve_again) final_location = MarkNotApplied(co_await resolve_again());
+  CO_RETURN_IF_ERROR(final_location);
   const TimePoint read_time = session.scheduler.GetTime();
-  CO_RETURN_IF_ERROR(MarkNotApplied(co_await OpenDestination(session, credentials, final_location, request)));
-  const LabeledDirectory parent{final_location.directory_id, request.directory->project_id};
+  CO_RETURN_IF_ERROR(
+      MarkNotApplied(co_await OpenDestination(session, credentials, *final_location, request)));
+  const LabeledDirectory parent{final_location->directory_id, request.directory->project_id};
   if (request.entry_key != announced_key || parent.project_id != project_id) link.reset();
   CO_RETURN_IF_ERROR(co_await LinkFile(session, credentials, request, link));
   CheckLabelIfSlow(session, read_time, parent, parent, {request.file_id, {}, S_IFREG});

@@ -14,9 +14,10 @@ RequestCaller::RequestCaller(Adapter& adapter, fuse_req_t handle, NodeId node_id
 
 const std::optional<ThreadCredentials>& RequestCaller::GetThread() {
   const fuse_ctx& context = *fuse_req_ctx(handle_);
-  if (!std::exchange(has_read_thread_, true))
+  if (!std::exchange(has_read_thread_, true)) {
     thread_ =
         is_squashed_ ? ThreadCredentials() : ThreadCredentials::Read(context.pid, context.uid, context.gid);
+  }
   return thread_;
 }
 

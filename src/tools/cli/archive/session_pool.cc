@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "runtime/tls_handshake.h"
@@ -27,9 +28,9 @@ class SessionPool::Thread {
     start.get();
   }
 
-  void Stop() const {
-    EventLoop& loop = client_->connection.loop;
-    loop.Post([&loop] { loop.Stop(); });
+  void Stop() {
+    client_->connection.loop.Stop();
+    stop_returned_.count_down();
   }
 
   // Posts `handle_completion` to `caller_loop` after the job.
@@ -53,6 +54,7 @@ class SessionPool::Thread {
     jobs_ = &jobs;
     started.set_value();
     connection.loop.Run();
+    stop_returned_.wait();  // The call of Stop uses the loop.
     if (drains) connection.loop.RunUntilComplete(connection.session.Drain());
   }
 
@@ -64,6 +66,7 @@ class SessionPool::Thread {
 
   FileClient* client_ = nullptr;
   TaskScope* jobs_ = nullptr;
+  std::latch stop_returned_{1};
   std::jthread thread_;
 };
 
