@@ -100,7 +100,10 @@ const std::vector<MoveRateCase> kRateCases{
      .file_bytes = 32768,
      .min_rate_ratio = 0.07},
     {.name = "SsdsUnderLoad", .disk_speed = kSolidStateSpeed, .has_load = true},
-    {.name = "LinksUnderLoad", .link_bytes_per_second = 125'000'000, .has_load = true}};
+    {.name = "LinksUnderLoad",
+     .link_bytes_per_second = 125'000'000,
+     .has_load = true,
+     .min_rate_ratio = 0.75}};
 
 INSTANTIATE_TEST_SUITE_P(Limits, MoveRateTest, testing::ValuesIn(kRateCases),
                          [](const auto& info) { return info.param.name; });

@@ -71,12 +71,14 @@ Task<Result<>> SlotMove::WaitUntilAllowed() {
     progress_.is_waiting =
         context_.IsPaused() || !co_await context_.readiness.CheckSets(move_.destination_index);
     if (!progress_.is_waiting) co_return {};
+    next_priority_ = ImportPriority::kBulk;
     co_await context_.scheduler.Sleep(context_.timing.survey_interval);
   }
 }
 
 Task<> SlotMove::BackOff(std::string reason) {
   if (backoff_count_ > 0) progress_.blocked_reason = std::move(reason);
+  next_priority_ = ImportPriority::kBulk;
   const Duration delay = context_.timing.lock_duration * (1 << std::min(backoff_count_++, kMaxBackoffShift));
   co_await context_.scheduler.Sleep(delay / 2 + context_.scheduler.DrawDuration(delay));
 }
@@ -99,7 +101,6 @@ Task<std::vector<ImportItem>> SlotMove::ListChanges(ReplicaMask replicas) {
 }
 
 Task<Result<ImportTotals>> SlotMove::CopyChanges(ImportPriority priority) {
-  CO_RETURN_IF_ERROR(co_await WaitUntilAllowed());
   CO_ASSIGN_OR_RETURN(const SourceState source, co_await image_.Refresh());
   std::vector<ImportItem> items = co_await ListChanges(source.replicas);
   if (items.size() > kUrgentRoundFactor * kMaxDeltaKeyCount) priority = ImportPriority::kBulk;
@@ -131,6 +132,7 @@ Task<> SlotMove::RepairIncompleteKeys(const std::vector<Key>& keys) {
 Task<Result<>> SlotMove::CopyUntilDeltaIsSmall() {
   uint64_t previous_bytes = UINT64_MAX;
   for (int unproductive_count = 0;;) {
+    CO_RETURN_IF_ERROR(co_await WaitUntilAllowed());
     const ImportPriority priority = next_priority_;
     CO_ASSIGN_OR_RETURN(const ImportTotals totals, co_await CopyChanges(priority));
     const bool is_small = IsWithinDeltaLimit(totals, kUrgentRoundFactor);
@@ -146,7 +148,6 @@ Task<Result<>> SlotMove::CopyUntilDeltaIsSmall() {
                          ? "clients write to the slot faster than it is copied"
                          : fmt::format("no replica has a blob of {}", FormatKey(totals.incomplete_keys[0])));
     unproductive_count = 0;
-    next_priority_ = ImportPriority::kBulk;
   }
 }
 

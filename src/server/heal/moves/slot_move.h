@@ -58,11 +58,11 @@ class SlotMove {
   SlotImage image_{context_, move_};
   SlotImporter importer_;
   size_t handled_scan_count_ = 0;
-  ImportPriority next_priority_ = ImportPriority::kBulk;
-  std::map<Key, Version> incomplete_versions_;  // Of the previous round.
-  std::optional<SourceState> witnesses_;        // Of the latest seal.
-  std::vector<Key> undecided_entries_;          // They have aborted that seal.
-  int slow_seal_count_ = 0;                     // The aborted seals whose delta was small.
+  ImportPriority next_priority_ = ImportPriority::kBulk;  // After any wait, the next round may be large.
+  std::map<Key, Version> incomplete_versions_;            // Of the previous round.
+  std::optional<SourceState> witnesses_;                  // Of the latest seal.
+  std::vector<Key> undecided_entries_;                    // They have aborted that seal.
+  int slow_seal_count_ = 0;                               // The aborted seals whose delta was small.
   int backoff_count_ = 0;
 };
 

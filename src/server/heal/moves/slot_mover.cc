@@ -160,6 +160,8 @@ Task<Result<>> SlotMover::PrepareDestination(size_t destination_index) {
   ReplicaSet& destination = context_.GetSet(destination_index);
   const Epoch epoch = context_.GetSet(context_.GetOwnSetIndex()).GetEpoch();
   if (destination.GetEpoch() >= epoch || !IsEnabled(SafetyRule::kEpochFollowsSlot)) co_return {};
+  // The voters have yet to install the membership that a learner has reported.
+  if (destination.GetMembership().epoch >= epoch) co_return MakeError(EAGAIN);
   CountBranch("epoch of a destination raised");
   Membership successor = destination.GetMembership();
   successor.epoch = epoch;
