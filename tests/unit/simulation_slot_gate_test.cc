@@ -7,6 +7,8 @@
 #include "register/set_registers.h"
 #include "rpc/call.h"
 #include "simulation/slot_moves.h"
+#include "tools/admin/fsck.h"
+#include "tools/admin/repair_tree.h"
 #include "unit/offline_commands.h"
 #include "unit/simulation_fixture.h"
 
@@ -227,6 +229,56 @@ TEST_F(SimulatedGateTest, SourceTakesBackAnUnreleasedSlotWhoseArrivalIsLost) {
     EXPECT_EQ(co_await ReadFile(AddOutdatedClient()), "old");
     EXPECT_EQ((co_await ReadSlotGate(session_, kSource, slot_)).value().state, GateState::kOwned);
     EXPECT_EQ(co_await ReadFile(session_), "old");
+  };
+  Run(scenario());
+}
+
+TEST_F(SimulatedGateTest, MovesResumeAfterTheRecoveryFromAStaleSurvivor) {
+  const auto scenario = [&]() -> Task<> {
+    const Location second_location = FindLocation(kDestination);
+    const FileId second_id = co_await MakeFile(second_location, "second");
+    co_await BackUpSet(kSource);
+    co_await MoveSlot();
+    co_await MoveSlots(session_, {GetSlot(MakeInodeKey(second_id))}, kSource);
+    co_await OverwriteFile(session_);
+    EXPECT_TRUE(co_await WaitForMoves(session_));
+    for (SimulatedServer* server : GetServers(kSource)) {
+      server->Crash(CrashType::kPowerLoss);
+      server->disk.Wipe();
+    }
+    SimulatedServer& survivor = *GetServers(kSource)[0];
+    survivor.disk.RestoreSnapshot(backups_[0], SimulatedDisk::RestoreMode::kFileCopy);
+    co_await AdoptStore(survivor);
+    EXPECT_TRUE(co_await survivor.RecoverSet());
+    for (SimulatedServer* server : GetServers(kSource)) server->Start();
+    Session& session = AddOutdatedClient(Role::kAdmin);
+    EXPECT_TRUE(co_await WaitForHeal(session));
+    EXPECT_EQ(co_await ReadFile(AddOutdatedClient()), "new");
+    EXPECT_TRUE(HasErrorCode(co_await LookUp(session, {}, second_location), ENOENT));
+    EXPECT_TRUE(
+        co_await RepairTree(session, {.report_problem = [](const std::string&, std::string_view) {}}));
+    EXPECT_TRUE(co_await Create(session, {}, second_location, {.mode = S_IFREG | 0644}));
+    co_await MoveSlots(session, {slot_}, kSource);
+    EXPECT_TRUE(co_await WaitForMoves(session));
+    EXPECT_EQ(co_await ReadFile(AddOutdatedClient()), "new");
+    EXPECT_EQ((co_await CheckConsistency(session)).value().problem_count, 0);
+  };
+  Run(scenario());
+}
+
+TEST_F(SimulatedGateTest, SlotsMoveAfterTheRollbackOfTheLayoutRegister) {
+  const auto scenario = [&]() -> Task<> {
+    co_await BackUpSet(0);
+    co_await MoveSlot();
+    EXPECT_TRUE(co_await WaitForMoves(session_));
+    co_await RestoreSet(0);
+    Session& session = AddOutdatedClient(Role::kAdmin);
+    EXPECT_TRUE(
+        co_await RepairTree(session, {.report_problem = [](const std::string&, std::string_view) {}}));
+    EXPECT_TRUE(co_await WaitForMoves(session));
+    EXPECT_EQ((co_await ReadSlotGate(session, kDestination, slot_)).value().state, GateState::kOwned);
+    co_await MoveSlots(session, {slot_}, kSource);
+    EXPECT_EQ(co_await ReadFile(AddOutdatedClient()), "old");
   };
   Run(scenario());
 }

@@ -395,9 +395,10 @@ Task<Status> Acceptor::AcceptAfterWaiting(const AcceptRequest& request, const Se
   };
   Status status = try_accept(false);
   // A page lease can be granted during a recall of the other leases alone.
-  for (; status == Status::kPending; status = try_accept(true))
+  for (; status == Status::kPending; status = try_accept(true)) {
     co_await page_leases_.RecallForAccept(request, *DecodeAcceptedValue(request, sender.role),
                                           recall_leases());
+  }
   co_return status;
 }
 
