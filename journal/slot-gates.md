@@ -34,6 +34,9 @@ A location is a fact about the past, so a gate that is read later and contradict
 
 If the set has lost an arrival, a source that has not released the slot has all of its old files, while the set may lack any of them. So the slot returns to the source, and the recovered set refuses the heal barrier until then.
 
+A recovered destination may keep its orphans for ever, because the source has ended the grace period in the lost state. Clearing the flag unconditionally would expose the open files of a client that has not noticed the move,
+so the replica asks the source whether it still has reports in the slot.
+
 **Limits.** The replica waits for a quorum of every other set. A backup from before the first `set add` shows no sign of growth, so it needs the configuration that lists the added sets; with an older one it serves until a peer sends it the layout.
 
 ## What failed

@@ -283,6 +283,21 @@ TEST_F(SimulatedGateTest, SlotsMoveAfterTheRollbackOfTheLayoutRegister) {
   Run(scenario());
 }
 
+TEST_F(SimulatedGateTest, AdoptionDoesNotEndTheGracePeriodOfOpenFiles) {
+  const auto scenario = [&]() -> Task<> {
+    co_await OpenUnlinkAndFreeze();
+    co_await MoveSlot();
+    co_await BackUpSet(kDestination);
+    co_await RestoreSet(kDestination);
+    Session& session = AddOutdatedClient(Role::kAdmin);
+    EXPECT_TRUE((co_await ReadSlotGate(session, kDestination, slot_)).value().keeps_orphans);
+    holder_.host.SetFrozen(false);
+    EXPECT_TRUE(co_await WaitForMoves(session));
+    EXPECT_EQ(co_await ReadFile(holder_.GetSession()), "old");
+  };
+  Run(scenario());
+}
+
 TEST_F(SimulatedGateTest, RestoredSetServesOnlyAfterAllOtherSetsHaveAnswered) {
   const auto scenario = [&]() -> Task<> {
     co_await BackUpSet(kSource);

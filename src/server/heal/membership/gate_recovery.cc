@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/task_group.h"
@@ -108,6 +109,23 @@ class GateRecovery {
     co_return gate;
   }
 
+  // The source may have ended it in the lost state, and would not do so again. While it still has reports of
+  // open files in the slot, it has not.
+  Task<Result<bool>> HasGracePeriodEnded(Slot slot, const SlotGate& gate) {
+    if (!gate.keeps_orphans || gate.IsForeign()) co_return false;
+    const size_t source_index = gate.other_set_index;
+    if (source_index >= cluster_.GetSetCount() || cluster_.map.IsSetRemoved(source_index)) co_return true;
+    Call call(cluster_.GetSet(source_index), ListClosedSlotsRequest{{slot}});
+    const auto count_confirmations = [&] {
+      return std::ranges::count(call.replies, std::optional(std::vector{slot}));
+    };
+    co_await call.Gather({.initial_count = kReplicaCount},
+                         [&] { return count_confirmations() >= int{kQuorumSize}; });
+    if (call.CountStatus(Status::kOk) < kQuorumSize)
+      co_return MakeError(EROFS, "set {} has no quorum", source_index);
+    co_return count_confirmations() >= int{kQuorumSize};
+  }
+
   // Appends the location that the gate agrees with.
   Task<Result<>> RecoverGate(Slot slot, std::vector<SlotLocation>& locations) {
     SlotLocation location = GetLocation(slot);
@@ -117,6 +135,7 @@ class GateRecovery {
         !cluster_.map.IsSetRemoved(own_gate.other_set_index))
       CO_RETURN_IF_ERROR(co_await RewriteGate(own_gate.other_set_index, slot));
     if (HasMissedArrival(own_gate, location)) CO_RETURN_IF_ERROR(co_await ChooseOwner(location));
+    CO_ASSIGN_OR_RETURN(const bool has_grace_period_ended, co_await HasGracePeriodEnded(slot, own_gate));
     location = GetLocation(slot);
     locations.push_back(location);
     CO_RETURN_IF_ERROR(co_await RewriteGate(own_index_, slot, [&](SlotGate& gate) {
@@ -132,9 +151,10 @@ class GateRecovery {
         // The location may come from the import of the next move.
         gate.state = GateState::kOwned;
         gate.move_id = location.move_id + 1;
+        gate.keeps_orphans = false;
+      } else if (has_grace_period_ended && gate.move_id == own_gate.move_id) {
+        gate.keeps_orphans = false;
       }
-      // The source may have ended the grace period in the lost state, and would not do so again.
-      if (!gate.IsForeign()) gate.keeps_orphans = false;
     }));
     co_return {};
   }
