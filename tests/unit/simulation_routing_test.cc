@@ -6,6 +6,7 @@
 #include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/operations.h"
+#include "client/projects/usage.h"
 #include "simulation/page_cache.h"
 #include "simulation/slot_moves.h"
 #include "tools/admin/set_changes.h"
@@ -288,10 +289,10 @@ TEST_F(RoutingTest, MovesCostAPublishNoRequest) {
   const auto count_requests = [&](FileId directory_id, std::string prefix) -> Task<size_t> {
     co_await Sleep(10s);
     request_count = 0;
-    for (int index = 0; index < 100; ++index)
-      co_await Execute(
-          node_,
-          {.type = kPublish, .location = {directory_id, prefix + std::to_string(index)}, .bytes = "frame"});
+    for (int index = 0; index < 100; ++index) {
+      const Location location{directory_id, prefix + std::to_string(index)};
+      co_await Execute(node_, {.type = kPublish, .location = location, .bytes = "frame"});
+    }
     co_await Sleep(2s);
     co_return request_count;
   };
@@ -336,6 +337,7 @@ TEST_F(RoutingTest, NewClientCountsAddedSetsForCapacityAndShards) {
     EXPECT_TRUE(co_await AddServers(admin_, addition));
     EXPECT_EQ((co_await GetCapacity(node_.GetSession())).value().total_bytes, 2 * set_bytes);
     EXPECT_EQ(node_.GetSession().cluster.GetSetCount(), 3);
+    EXPECT_TRUE((co_await FetchUsage(node_.GetSession(), {}, 3s)).result);
   };
   RunWhenHealed(scenario());
 }

@@ -34,7 +34,8 @@ Task<Result<>> CheckSetAcceptsGuard(ClusterClient& cluster, const Key& guard_key
   // The latest replies may be old.
   Call call(set, PingRequest{});
   std::ignore = co_await call.GatherQuorum({.initial_count = kReplicaCount});
-  if (set.HasSpace(space_need)) co_return {};
+  co_await cluster.GetMapRefresher().FetchNow();
+  if (cluster.GetSetOfKey(guard_key).HasSpace(space_need)) co_return {};
   co_return MakeError(ENOSPC, "a replica set that would hold a shard of the directory is full");
 }
 

@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "protocol/usage.h"
 #include "rpc/call.h"
+#include "rpc/map_refresher.h"
 
 namespace mendfs {
 namespace {
@@ -63,13 +64,15 @@ class UsageFetch {
       usage_ = {};
       slot_checksum_ = 0;
       TaskGroup sets(session_.scheduler);
-      for (const size_t set_index : session_.cluster.map.ListRemainingSetIndexes())
-        sets.Spawn(AddSet(set_index));
+      for (const size_t set_index : session_.cluster.map.ListRemainingSetIndexes()) {
+        if (session_.cluster.IsSetInUse(set_index)) sets.Spawn(AddSet(set_index));
+      }
       usage_.result = co_await sets.Join();
       if (!usage_.result || slot_checksum_ == GetChecksumOfAllSlots() ||
           !IsEnabled(SafetyRule::kUsageCoversAllSlots))
         break;
       CountBranch("usage read during a slot move");
+      co_await session_.cluster.GetMapRefresher().FetchNow();
       co_await session_.scheduler.Sleep(session_.cluster.timing.lock_duration);
     }
     is_finished_ = true;
