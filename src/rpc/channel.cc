@@ -1,10 +1,12 @@
 #include "rpc/channel.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/logger.h"
 #include "base/test_hooks.h"
 #include "rpc/cluster_client.h"
+#include "rpc/other_replicas.h"
 #include "rpc/replica_set.h"
 
 namespace mendfs {
@@ -149,7 +151,11 @@ void Channel::AnnounceConnection() {
 
 bool Channel::Transmit(const Fragments& request) {
   if (connection_ == nullptr) {
-    if (scheduler_.GetTime() < next_connect_time_) return false;
+    const TimePoint now = scheduler_.GetTime();
+    // The longer delay after a timeout ends once the set needs this server.
+    if (now < next_connect_time_ && (next_connect_time_ - now <= GetTiming().GetMaxConnectBackoff() ||
+                                     AreOtherReplicasAnswering(set_, *this)))
+      return false;
     connection_ = OpenConnection(*this);
     AnnounceConnection();
   }
@@ -425,7 +431,14 @@ void Channel::HandleClose(const Error& error) {
     GetLogger().warn("{}: {}", address_, error.message);
   last_error_ = error;
   RecordCloseCause(error);
-  next_connect_time_ = now + connect_backoff_ / 2 + scheduler_.DrawDuration(connect_backoff_ / 2);
+  Duration delay = connect_backoff_;
+  if (error.code == ETIMEDOUT) {
+    // The host may only be overloaded, by a number of clients that grows with the cluster.
+    const auto other_set_count = static_cast<int>(set_.GetCluster().GetSetCount() - 1);
+    const Duration max_delay = other_set_count * GetTiming().GetMaxConnectBackoff();
+    delay = std::max(delay, now - std::max(last_reply_time_, now - max_delay));
+  }
+  next_connect_time_ = now + delay / 2 + scheduler_.DrawDuration(delay / 2);
   connect_backoff_ = std::clamp(2 * connect_backoff_, hedge_delay, kMaxConnectBackoffFactor * hedge_delay);
   DropConnection();
   // A host that lost its power sends no reset.
@@ -458,6 +471,11 @@ void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer r
   CountBranch("silent connection replaced");
   set_.RecordSilence(replica_index_);
   failure_time_ = GetFailureTime();
+  // If both other servers have answered meanwhile, the fault did not concern all connections of this client.
+  const bool is_only_silent_channel = std::ranges::all_of(std::array{1, 2}, [&](size_t offset) {
+    const Channel& other = set_.GetChannel((replica_index_ + offset) % kReplicaCount);
+    return other.IsAnswering() && other.last_reply_time_ > silence_start_;
+  });
   if (uses_small_packets_ && control_cost_bytes_ > 0)
     bulk_preference_expiry_ = scheduler_.GetTime() + GetCongestionLifetime(GetTiming());
   DropConnection();
@@ -468,7 +486,7 @@ void Channel::ReplaceConnection(std::unique_ptr<Connection> connection, Buffer r
   AnnounceConnection();
   HandleMessage(std::move(reply));
   if (IsCongested()) SendPing();  // After an outage, its prompt reply ends the congestion.
-  set_.GetCluster().VerifyConnections();
+  if (!is_only_silent_channel) set_.GetCluster().VerifyConnections();
 }
 
 // The control connection alone decides whether the replica votes, because its replies are in order.

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "rpc/channel.h"
+#include "rpc/other_replicas.h"
 #include "rpc/replica_set.h"
 
 namespace mendfs {
@@ -22,6 +23,9 @@ void Reconnector::Check(const Connection& connection, Duration silence) {
     CountBranch("late connection attempt makes progress");
     channel_.RestartSilence();
     channel_.RecordTransitDelay(silence);
+    // The path has a queue, to which each further attempt would add.
+    next_check_time_ =
+        std::max(next_check_time_, now + std::min(2 * silence, channel_.GetTiming().round_timeout));
   }
   if (now < next_check_time_) return;
   const Duration interval = channel_.set_.ScaleSilence(channel_.GetTiming().reconnect_interval);
@@ -36,10 +40,20 @@ void Reconnector::Check(const Connection& connection, Duration silence) {
   for (size_t index = 0; index < kReplicaCount; ++index)
     is_path_suspect |= channel_.set_.GetChannel(index).uses_small_packets_ && !channel_.uses_small_packets_;
   const Duration max_silence = is_path_suspect ? interval : kMaxAcknowledgedSilence * interval;
-  const bool may_have_lost_reply =
-      !attempt_.connection && progress.is_established && silence >= GetBackoffFactor() * max_silence;
+  const int backoff_factor = GetBackoffFactor();
+  const bool may_have_lost_reply = !attempt_.connection && progress.is_established &&
+                                   silence >= backoff_factor * max_silence &&
+                                   (backoff_factor == 1 || !progress.awaits_acknowledgment);
   if (may_have_lost_reply) RecordSilentConnection();
-  if ((progress.awaits_acknowledgment && !has_progress) || may_have_lost_reply) StartAttempt();
+  if (!may_have_lost_reply && (!progress.awaits_acknowledgment || has_progress)) return;
+  if (may_have_lost_reply || !AreOtherReplicasAnswering(channel_.set_, channel_)) {
+    StartAttempt();
+    return;
+  }
+  // A slow host would get four attempts a second from every client, and never recover. The next check tries
+  // at once if the set needs this server by then. See journal/reconnection-storms.md.
+  CountBranch("new connection not tried beside a quorum");
+  next_check_time_ = now;
 }
 
 bool Reconnector::CheckOldestAttempt(const Connection& connection) {

@@ -211,6 +211,54 @@ TEST_F(SimulatedFlakyLinkTest, BulkConnectionReturnsToLargePackets) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, SimulatedWriteSizeTest, testing::Values(16 << 10, 64 << 10, 1 << 20));
 
+// The attempts of thousands of clients would keep a host that is only slow from recovering.
+TEST_F(SimulatedFlakyLinkTest, SilentHostGetsFewNewConnectionsUntilItsSetNeedsIt) {
+  const auto scenario = [&]() -> Task<> {
+    TaskScope writes;
+    writes.Spawn(MeasureWrites(mount_, co_await CreateFile(mount_), 100));
+    co_await Sleep(100ms);
+    SetCutOff(mount_.host, GetServer(0).host, true);
+    co_await Sleep(20s);
+    EXPECT_LE(GetTraffic(mount_.host).opened_connection_count, kReplicaCount + 4);
+    SetCutOff(mount_.host, GetServer(0).host, false);
+    SetCutOff(mount_.host, GetServer(1).host, true);
+    co_await Sleep(2s);
+    EXPECT_LT(GetLongestWrite(), 500ms);
+    SetCutOff(mount_.host, GetServer(1).host, false);
+  };
+  RunScenario(scenario());
+}
+
+class SimulatedLargeClusterLinkTest : public SimulatedLinkTest {
+ protected:
+  SimulatedLargeClusterLinkTest() : SimulatedLinkTest(/*set_count=*/21) {}
+};
+
+TEST_F(SimulatedLargeClusterLinkTest, TimeoutsDelayTheNextConnectionUntilTheSetNeedsIt) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId file_id = co_await CreateFile(mount_);
+    const size_t first_index =
+        kReplicaCount * mount_.GetSession().cluster.GetSetIndexOfKey(MakeInodeKey(file_id));
+    TaskScope writes;
+    writes.Spawn(MeasureWrites(mount_, file_id, 100));
+    cluster_.fabric.conditions.keepalive_timeout = 1s;
+    SetCutOff(mount_.host, GetServer(first_index).host, true);
+    co_await Sleep(5s);
+    const uint64_t initial_count = GetTraffic(mount_.host).opened_connection_count;
+    co_await Sleep(15s);
+    // An attempt lasts at least 1 s, and the delay after it 2 to 4 s.
+    EXPECT_LE(GetTraffic(mount_.host).opened_connection_count - initial_count, 5);
+    const Channel& channel = mount_.GetSession().cluster.GetSet(first_index / kReplicaCount).GetChannel(0);
+    while (channel.IsConnected()) co_await Sleep(10ms);
+    SetCutOff(mount_.host, GetServer(first_index).host, false);
+    SetCutOff(mount_.host, GetServer(first_index + 1).host, true);
+    co_await Sleep(1s);
+    EXPECT_LT(GetLongestWrite(), 500ms);
+    SetCutOff(mount_.host, GetServer(first_index + 1).host, false);
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(SimulatedFlakyLinkTest, FrozenServerGetsFewNewConnections) {
   const auto scenario = [&]() -> Task<> {
     TaskScope writes;

@@ -17,9 +17,10 @@ constexpr int kStartDivisor = 50;
 
 class SetReporter {
  public:
-  SetReporter(ClusterClient& cluster, size_t set_index, std::string client_name)
+  SetReporter(ClusterClient& cluster, size_t set_index, std::string client_name, TimePoint tick_origin)
       : cluster_(cluster),
         set_index_(set_index),
+        tick_origin_(tick_origin),
         report_{.client_id = cluster.scheduler.DrawRandom(), .client_name = std::move(client_name)} {}
 
   Task<> Run() {
@@ -29,8 +30,10 @@ class SetReporter {
     while (true) {
       while (!cluster_.IsSetInUse(set_index_)) co_await cluster_.map_changed.Wait();
       co_await UpdateReport();
-      if (scheduler_.GetTime() < next_probe_time_)
-        co_await survey_started_.Wait(scheduler_.GetTime() + interval / kRetryDivisor);
+      // The reporters of all sets wake together, because a wake-up costs more than their checks.
+      const Duration tick = interval / kRetryDivisor;
+      const TimePoint now = scheduler_.GetTime();
+      if (now < next_probe_time_) co_await survey_started_.Wait(now + tick - (now - tick_origin_) % tick);
     }
   }
 
@@ -40,7 +43,7 @@ class SetReporter {
   }
 
  private:
-  // Probes all servers if that is due, and otherwise those that have failed.
+  // Probes all servers if that is due, and otherwise those that have failed or have not replied recently.
   Task<> UpdateReport() {
     ReplicaSet& set = cluster_.GetSet(set_index_);
     const Duration interval = cluster_.timing.reachability_interval;
@@ -51,8 +54,8 @@ class SetReporter {
       probe_time_ = start_time;
       next_probe_time_ = start_time + interval * set_count / static_cast<int>(kSetsPerInterval);
     }
-    const bool pings_all = probes_all || start_time >= next_ping_time_;
-    if (pings_all) next_ping_time_ = start_time + interval;
+    // Any reply shows as much as a small probe does.
+    const TimePoint min_reply_time = start_time - interval + interval / kRetryDivisor;
     const auto previous_errors = report_.errors;
     bool has_new_failure = false;
     TaskGroup probes(scheduler_);
@@ -63,7 +66,7 @@ class SetReporter {
       has_new_failure |= is_new_failure;
       if (probes_all || is_new_failure || !report_.errors[index].empty()) {
         probes.Spawn(Probe(set, index, probes_all));
-      } else if (pings_all) {
+      } else if (set.GetChannel(index).GetLastReplyTime() <= min_reply_time) {
         probes.Spawn(PingServer(set, index));
       }
     }
@@ -117,12 +120,12 @@ class SetReporter {
   ClusterClient& cluster_;
   Scheduler& scheduler_ = cluster_.scheduler;
   size_t set_index_;
+  TimePoint tick_origin_;
   ReachabilityReport report_;
   std::array<bool, kReplicaCount> was_failing_{};
   std::array<bool, kReplicaCount> was_refused_{};  // The server or its host was down at the latest probe.
   TimePoint probe_time_;                           // The start of the latest probe of all servers.
   TimePoint next_probe_time_ = TimePoint::min();
-  TimePoint next_ping_time_ = TimePoint::min();
   TimePoint report_time_ = TimePoint::min();
   Signal survey_started_{scheduler_};
 };
@@ -135,10 +138,11 @@ Task<> ReportReachability(ClusterClient& cluster, std::string client_name) {
   cluster.handle_survey = [reporters](size_t set_index) {
     if (set_index < reporters->size()) (*reporters)[set_index].HandleSurvey();
   };
+  const TimePoint start_time = cluster.scheduler.GetTime();
   TaskScope tasks;
   while (true) {
     for (size_t index = reporters->size(); index < cluster.GetSetCount(); ++index)
-      tasks.Spawn(reporters->emplace_back(cluster, index, client_name).Run());
+      tasks.Spawn(reporters->emplace_back(cluster, index, client_name, start_time).Run());
     co_await cluster.map_changed.Wait();
   }
 }
