@@ -100,3 +100,7 @@ Of the 200,000 names of the second column, 28,170 were absent or had kept their 
 | list 200 frames, s | 3.0; 4.1; 4.5 | 0.8; 1.1; 1.5 |
 
 384 sessions of the library published 48,000 to 57,000 frames a second into one directory of 64 shards, and 30,000 to 36,000 with 16. No spread is best for both a hot directory and a job start.
+
+## The second question
+
+Do the changes of reconnection-storms.md let the same job pass a reboot, and what do they gain on the same machines?
