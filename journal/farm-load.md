@@ -37,7 +37,7 @@ The start of a job on 4 sets cost 107, 195 and 262 requests a task, and 115 to 1
 
 ## 4,020 mounts on real machines
 
-The shape and the last run are in [scale.md](../docs/scale.md#a-farm-of-4020-mounts). Each column is another cluster, on hosts of unknown speed, so only large differences count. Cells are p50 and p99 in ms.
+The servers ran on 60 virtual machines with 4 cores, and the mounts on 60 with 6. Each column is another cluster, on hosts of unknown speed, so only large differences count. Cells are p50 and p99 in ms.
 
 | step | `da8983d` | first summaries, batches and queue | with spares and streams | `56cbbff` plus `4b96593` | goal |
 |---|---|---|---|---|---|

@@ -55,3 +55,35 @@ servers' share of those does not grow with the clients. This was not run on real
 
 Rejected: a cache on the inode's set alone, which would add 4,000 requests a second for each directory to the sets that already renew its
 leases; and a lease on the summary, which every create would have to recall.
+
+## Narrower directories
+
+With 64 shards on 80 sets, a small directory costs hundreds of requests. The goal was an eighth of that, with one directory still taking 50,000 creates a second.
+`bench/count_requests.py` at `122d5473`, one run each; [the manual](../docs/commands.md#trees-of-small-directories) has the counts on 80 sets.
+
+| sets | shards | `mkdir` | listing | `rmdir` | a file of `rsync -a`, 10 in a directory |
+|---|---|---|---|---|---|
+| 2 | 2, the default | 23 | 12 | 56 | 41 |
+| 2 | 1 | 18 | 8 | 43 | 42 |
+| 20 | 16, the default | 97 | 81 | 239 | 55 |
+| 20 | 8 | 53 | 39 | 135 | 48 |
+| 20 | 4 | 33 | 24 | 82 | 44 |
+| 20 | 1 | 18 | 10 | 45 | 41 |
+
+The cost follows the shards, not the sets. No spread reaches the goal of 35 requests for a file of `rsync`. A listing costs two rounds for each shard, one for `opendir`'s times and one for the names.
+
+On the [first full-size cluster](reconnection-storms.md), while some of its machines were flooded, one run each; times are for 50%, 90% and all clients:
+
+| 3,920 to 4,000 mounts | 64 shards | 8 shards |
+|---|---|---|
+| 20 frames each into one directory, s | 4.9; 7.3; 15.7 | 9.5; 10.9; 19.9 |
+| job start, s | 3.7; 3.9; 5.4 | 1.4; 1.7; 5.2 |
+| list 200 frames, s | 3.0; 4.1; 4.5 | 0.8; 1.1; 1.5 |
+
+384 sessions of the library published 48,000 to 57,000 frames a second into one directory of 64 shards, and 30,000 to 36,000 with 16.
+
+**No spread meets both goals.** An eighth needs 4 shards, and 50,000 creates a second need more than 16 on those machines. The default stays, because a hot directory is the main job and its count cannot change later.
+`mendfs mkdir --shards` exposes the inherited count, which only the library could set. It needs no new format.
+
+Not built: random sets for the files of a narrow directory. It would move one of a publish's five accepts off the directory's sets, but each file would then need two sets, and a lookup one more round.
+A tree already uses all sets, because each directory has other shards, and a set that is fuller than the mean passes new files on. The real fix is a directory that starts as one register and spreads when it gets busy.

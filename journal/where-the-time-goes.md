@@ -2,35 +2,37 @@
 
 ## The question
 
-When 4,000 mounts publish frames on 240 servers, how far is the job from the limit of its hardware, and what fills the gap?
-Does a directory with 8 or 16 shards still take the creates of the whole farm? One machine cannot tell: the answer depends on the fan-in of
-4,000 clients at each server, and on a real round trip. A rehearsal on 9 machines checks the scripts first.
+When 4,000 mounts publish frames on 240 servers, how far is the job from the limit of its hardware, and what fills the gap? One machine cannot tell: the answer depends on the fan-in of
+4,000 clients at each server, and on a real round trip.
 
 ## The answer
 
-**The main job took 22 times its limit, and one reboot with one dead disk made it take 53 times, with 15% of the publishes refused.** Large frames took twice their limit.
-Most machines were not busy. The clients waited for a few sets, on which every path depends, and then overloaded those machines with connection attempts.
+**Small frames take 8.7 times their limit, and 13 times with a reboot and a dead disk. Frames of 8 MiB take 1.2 times.** No call failed. Up to the 90%, the clients wait for the few sets on which every path depends,
+and for server machines that are busy with messages. The tail is slower client machines. During the reboot of a server of the root's set, **the whole farm fell from 44,000 frames a second to 600**.
+
+An earlier cluster, on slower hosts, collapsed under the same job. [Reconnection storms](reconnection-storms.md) has that run, and the fix that this one includes.
 
 ## Method
 
-Commit `122d5473` at `-O3`, with encryption and polling. 240 servers ran on 120 virtual machines with 4 cores, and 4,100 mounts (`never_paused`) on 100 with 6 cores. 4,000 mounts ran one task of
-`farm_load` each, and another machine read the frames back. Directories have depth 6 and 64 shards, and a task uses one of 64 (Zipf). 5% of the frames are raced by four machines.
-Each column is one run. [The manual](../docs/scale.md#commands) has the commands.
+Commit `122d5473` with that fix, at `-O3`, with encryption and polling. 240 servers ran on 120 virtual machines with 4 cores, and 4,100 mounts (`never_paused`) on 100 with 6 cores. 4,000 mounts ran one task of
+`farm_load` each, in a closed loop. Directories have depth 6 and 64 shards, and a task uses one of 64 (Zipf). 5% of the frames are raced by four machines.
+Each column is one run, and counts every client. [The manual](../docs/scale.md#commands) has the commands.
 
-The hardware, measured before the servers started, on all machines at once:
+The hardware, measured on all machines at once, before the mounts started:
 
 | resource | measured |
 |---|---|
-| round trip | p50 2.6 ms, p99 13 ms |
-| quorum rounds that do no work (`null_rounds`, 4,000 clients, 3 times 200 bytes) | **301,000 a second** |
-| bandwidth from the clients (`iperf3`) | **20.8 GB/s**; 60 to 385 MB/s a machine |
-| synchronous write of 8 KiB, and of 1 MiB (`fio`) | 0.32 ms on the median machine; 71 GB/s in all |
-| AES-128-GCM on one core | 1.4 to 4.4 GB/s, median 2.5 |
+| round trip | p50 2.6 ms, p99 31 ms |
+| quorum rounds that do no work (`null_rounds`, 4,000 clients, 3 times 200 bytes) | **440,000 a second** |
+| bandwidth from the clients to 100 of the server machines (`iperf3`) | **22.0 GB/s**; 77 to 380 MB/s a machine |
+| synchronous write of 8 KiB, and of 1 MiB (`fio`, on the earlier cluster) | 0.32 ms on the median machine; 71 GB/s in all |
+| AES-128-GCM on one core | 1.7 to 4.5 GB/s, median 2.8 |
 
-All traffic passes through user-space tunnels, and a machine received at most 20,000 to 50,000 packets a second. The hosts were oversubscribed: other guests took up to 65% of a machine's cores.
-A real network carries far more packets, so the rates say little about real hardware. The ratios, and the reaction to a slow machine, do.
+All traffic passes through user-space tunnels, and a machine receives at most 25,000 to 45,000 packets a second. Other guests took up to 55% of a machine's cores.
+A real network carries far more packets, so the rates say little about real hardware. The ratios, and the reaction to a slow machine, say more.
 
-The limit of a job is the larger of two times: its durable rounds (a create, each write and a rename) at 301,000 a second, and three copies of its bytes at 20.8 GB/s. The disks and the round trip bind no column.
+The limit of a job is the larger of two times: its durable rounds (a `mkdir`, a create, each write and a rename) at 440,000 a second, and three copies of its bytes at 22.0 GB/s. The disks and the round trip bind no column.
+A frame is acknowledged before its third copy, so large frames can pass that limit.
 
 ## The table
 
@@ -38,69 +40,53 @@ Times are seconds since the common start, as *50% of the clients; 90%; the last*
 
 | | small frames | the same, with a reboot and a dead disk | one hot directory | frames of 8 MiB | frames of 1.25 MiB in pieces of 8 KiB | job start: `mkdir -p` and one frame |
 |---|---|---|---|---|---|---|
-| clients, and frames for each | 4,000; 50 of 4 KiB | 4,000; 50 | 3,920; 20 | 3,920; 1 | 3,920; 1 | 4,000; 1 |
-| **time** | **43.6** | **106.4** | **15.7** | **9.2** | **13.7** | **5.4** |
-| **limit** | 2.0 (rounds) | 2.0 | 0.8 | 4.7 (bytes) | 2.1 (rounds) | 0.08 |
-| time over limit; at the 90% | 22; 8.7 | 53; 36 | 20; 9.3 | 1.9; 1.1 | 6.5; 2.7 | 68; 49 |
-| first create | 1.2; 2.2; 6.9 | 0.4; 1.1; 5.2 | 0.4; 3.0; 9.6 | 0.8; 1.4; 3.4 | 0.3; 0.6; 1.4 | |
-| its writes | 1.2; 2.2; 7.0 | 0.5; 1.2; 5.5 | 0.4; 3.0; 9.6 | 3.0; 4.9; 8.8 | 2.8; 5.6; 13.3 | |
-| its close | 1.2; 2.2; 7.0 | 0.5; 1.2; 5.5 | 0.4; 3.0; 9.6 | 3.0; 4.9; 8.8 | 2.8; 5.6; 13.3 | |
-| its rename | 2.1; 3.9; 7.6 | 0.5; 1.9; 32.5 | 0.5; 3.3; 9.7 | 3.5; 5.4; 9.2 | 2.9; 5.7; 13.7 | |
-| all frames | 11.3; 17.4; 43.6 | 60.1; 71.1; 106.4 | 4.9; 7.3; 15.7 | 3.5; 5.4; 9.2 | 2.9; 5.7; 13.7 | 3.7; 3.9; 5.4 |
-| `open` with `O_CREAT` | 32; 1,335 | 29; 9,026 | 27; 2,467 | 415; 1,445 | 279; 864 | |
-| `write` | 12; 199 | 12; 293 | 11; 144 | 225; 1,283 | 14; 85 | |
-| `close` | 0.2; 10 | 0.2; 8 | 0.2; 8 | 0.2; 8 | 0.2; 7 | |
-| `rename` | 41; 1,258 | 48; 16,843 | 30; 2,234 | 395; 2,004 | 117; 688 | |
-| raced `rename` | 83; 1,489 | 86; 15,871 | 60; 2,566 | 463; 2,085 | 144; 642 | |
-| most frames in a second | 20,100 | 17,600 | 17,700 | | | |
-| failed calls | 0 | **29,733** | 0 | 0 | 0 | 0 |
-| requests for a frame; of those, background | 45; 23 | 116; 85 | 47; 27 | 321; 233 | 768; 226 | 303; 199 |
-| server machines, %: computing; sending; waiting for disk; stolen; idle | 17; 33; 6; 17; 31 | 15; 27; 3; 18; 40 | 17; 31; 5; 17; 33 | 16; 39; 6; 16; 26 | 16; 30; 6; 17; 34 | 10; 19; 1; 15; 56 |
-| their disks are busy, % | 50 | 26 | 48 | 58 | 50 | 10 |
-| client machines, %: computing; sending; stolen; idle | 30; 17; 21; 37 | 24; 16; 22; 41 | 30; 18; 21; 35 | 28; 18; 21; 35 | 27; 17; 20; 39 | 19; 13; 22; 49 |
-| a frame waits, ms: lookups; `getattr`; create; writes; rename | **134**; 24; 25; 23; 27 | 240; **799**; 48; 29; 51 | **128**; 43; 29; 19; 22 | 677; 119; 57; **2,261**; 67 | 336; 63; 19; **2,847**; 32 | **3,371**; 151; 14; 12; 12 |
-| connection attempts a second | 26,000 | 64,000 | 68,000 | 50,000 | 64,000 | 190 |
-| why the last were last | Slower machines: the last 400 ran on 14 machines, which lost 2.8 to 3.9 of 6 cores (median 1.0). | Waiting for sets 0, 15, 40 and 55, which lost their quorum. | Waiting for one set with a key of the path: 71% of the time of slow calls. | Slower machines: the correlation with stolen time is 0.82. | The same: 0.88. | Waiting for the two sets with the new names: 95% of the time of slow calls. |
+| frames for each client | 50 of 4 KiB | 200 | 20 | 1 | 1 | 1 |
+| **time** | **11.9** | **71.4** | **5.9** | **5.7** | **6.2** | **3.7** |
+| **limit** | 1.36 (rounds) | 5.5 | 0.55 | 4.6 (bytes) | 1.47 (rounds) | 0.055 |
+| time over limit; at the 90% | 8.7; 5.4 | 13; 6.5 | 11; 5.0 | 1.2; 0.9 | 4.2; 2.1 | 68; 64 |
+| first create | 0.38; 0.61; 1.28 | 0.23; 0.41; 1.33 | 0.37; 0.67; 1.13 | 0.56; 0.94; 1.90 | 0.18; 0.26; 0.66 | |
+| its writes | 0.40; 0.63; 1.32 | 0.24; 0.43; 1.37 | 0.39; 0.69; 1.18 | 3.07; 4.00; 5.53 | 1.85; 3.01; 6.13 | |
+| its close | 0.40; 0.63; 1.32 | 0.24; 0.43; 1.37 | 0.39; 0.69; 1.18 | 3.07; 4.00; 5.53 | 1.86; 3.01; 6.13 | |
+| its rename | 0.43; 0.70; 1.59 | 0.27; 0.49; 2.48 | 0.42; 0.75; 1.63 | 3.49; 4.28; 5.70 | 1.93; 3.12; 6.18 | |
+| all frames | 5.2; 7.3; 11.9 | 30.8; 35.4; 71.4 | 2.1; 2.7; 5.9 | 3.5; 4.3; 5.7 | 1.9; 3.1; 6.2 | 2.7; 3.5; 3.7 |
+| `open` with `O_CREAT` | 28; 395 | 24; 759 | 27; 537 | 261; 814 | 162; 411 | |
+| `write` | 12; 86 | 11; 76 | 12; 59 | 263; 1,002 | 10; 39 | |
+| `close` | 0.2; 5 | 0.2; 4 | 0.2; 5 | 0.1; 3 | 0.1; 3 | |
+| `rename` | 30; 266 | 25; 1,322 | 28; 181 | 354; 1,186 | 65; 212 | |
+| raced `rename` | 63; 506 | 51; 1,851 | 63; 391 | 411; 1,504 | 69; 216 | |
+| slowest call, s | 2.5 | **16.7** | 1.1 | 3.8 | 0.6 | |
+| most frames in a second | 39,600 | 47,000 | 37,100 | | | |
+| requests for a frame; of those, background | 33; 13 | 37; 18 | 38; 19 | 293; 205 | 669; 131 | 236; 144 |
+| server machines, %: computing; sending; waiting for disk; stolen; idle | 19; 40; 7; 9; 28 | 18; 36; 6; 7; 34 | 18; 38; 6; 8; 32 | 18; 42; 7; 7; 29 | 19; 37; 7; 8; 32 | 11; 20; 2; 8; 60 |
+| their disks are busy, % | 57 | 49 | 52 | 57 | 57 | 13 |
+| client machines, %: computing; sending; stolen; idle | 31; 20; 12; 40 | 26; 18; 9; 49 | 29; 19; 11; 41 | 20; 18; 9; 51 | 24; 19; 10; 48 | 10; 11; 11; 68 |
+| a frame waits, ms: lookups; `getattr`; create; writes; rename | **48**; 6; 16; 16; 18 | 45; **53**; 18; 15; 19 | **53**; 4; 15; 15; 16 | 422; 144; 38; **2,372**; 68 | 128; 72; 11; **1,804**; 17 | **2,456**; 250; 21; 7; 7 |
+| why the last were last | Slower machines. The last 400 ran on 12, most of which lost 2.1 to 3.3 of 6 cores (median 0.5). | The fault delayed all alike. The last 22 s are one machine that lost 2.8 cores. | Slower machines | Slower machines | Slower machines | Waiting for others: one set with a new name has 89% of the time of slow calls. |
+| correlation of a machine's time with its stolen time | 0.90 | 0.78 | 0.83 | 0.69 | 0.87 | |
 
-"Computing" is the servers, or the mounts and tasks, with their system calls and polling. "Sending" is the tunnels and the kernel's threads. The sums exceed 100%, because the kernel counts some stolen time twice.
+"Computing" is the servers, or the mounts and tasks, with their system calls and polling. "Sending" is the tunnels and the kernel's threads. The sums can exceed 100%, because the kernel counts some stolen time twice.
 
-**Mounting and connections.** All 4,100 mounts started at once, and were ready after 2.2; 3.7; 4.5 s. Their 984,000 connections were open after about 6; 10; 12 s, because a mount adds one set every 0.1 s.
-A job start at 11 s took 4.0; 5.2; 26.9 s. One `mkdir` in it failed with `EROFS`, and one machine missed its start time.
+**Mounting and connections.** All 4,100 mounts started at once, and were ready after 1.5; 2.3; 2.7 s. Their 984,000 connections were open after 5.5; 8.8; 11 s, because a mount adds one set every 0.1 s.
 
-**The faults.** At 3 s one machine was cut off and lost its power, and its servers voted again at 16 s. It has a server of the root's set, 0, and one of set 40. A server of set 62 lost its disk, started empty at 10 s, and voted 1.4 s later.
+**The faults.** At 7 s one machine was cut off and lost its power, and its servers voted again at 20 s. They belong to the root's set, 0, and to set 40. A server of set 62 lost its disk, started empty at 12 s, and voted at 16 s.
 
-**Answers.** All 200,000 frames of the first column were read back, and all temporary names were gone. So were all frames in pieces, and a fifth of the hot and the large ones. No byte was wrong.
-Of the 200,000 names of the second column, 28,170 were absent or had kept their temporary name. That agrees with the 29,733 failed calls less the 5% that a racer made up for; the names were not matched one by one.
-`heal wait` passed at the end, and `fsck` was stopped after 25 s without a result.
-
-**Flaws.** The last 80 clients of three columns are missing because a barrier had let two machines run another step, in which one `write` of a large frame failed with `EIO`. Those three columns ran after the faults, while
-2 to 6 server machines were unreachable for the first reason below. Each column should be repeated once that is fixed.
+**Answers.** Another machine read back all raced frames of the first two columns and a fifth to a quarter of the others, 277,810 in all, and checked that their temporary names were gone. Another mount read each frame of the job start. No answer was wrong.
+The hot, large and pieced frames were read back only on the earlier cluster. At the end `heal wait --timeout 10` timed out with 6,113 repairs pending, and `fsck` then found no problem in 1,326,040 files.
 
 ## What stands in the way
 
-1. **Connection attempts keep a slow machine down.** A client whose packets are not acknowledged for 250 ms opens a new connection every 250 ms, without a backoff. In the first column two machines that had lost half
-   of their cores crossed that delay. With idle clients, 5 minutes later, such a machine received **23,000 SYNs a second** and all 4,100 mounts reported it as unreachable. It recovered only when they exited.
-   In the second column the root's third server took over for the rebooting one, became slow, and was flooded too. **The farm then published under 60 frames a second for 11 s.**
-2. **Every path depends on a few sets.** Lookups and `getattr` are 64% of a frame's 246 ms. The sets with the top directories served 9,000 to 11,000 reads a second, and the median set 1,100. The round trip to two machines of the busiest was 92 and 249 ms,
-   beside 6 ms to the median one, although a server answers a read in 0.16 ms. Two of a set's three servers get all renewals, and an early renewal hides only 0.1 s.
-   From 384 sessions of the library, with a path of depth 2, the same machines took 55,000 publishes a second.
-3. **One slow set delays the path walks of all clients.** A directory has shards on 64 of the 80 sets, and `getattr` reads those whose summary is late, although a path walk needs only the permissions. That was 22% of the time of slow calls in the first column,
-   and 56% in the second.
-4. **Idle mounts use a quarter of the network.** Each sends 52 probes a second, so the farm sends 210,000, which equals 70,000 rounds. With no task running, they took 24% of the server machines' cores and 25% of the client machines'.
-5. **A slow client machine finishes last**, 26 s after the 90%. A file system cannot move a task, but it can cost less: a mount used 15 ms of CPU time for a small frame, with its probes. The largest symbols in its profile are those of polling (`sched_yield`, `epoll_wait`).
-6. **A publish sends 45 requests where the limit counts 9.** Create, write and rename send 11 of them. A durable round takes a mean of 24 ms, of which 7.7 are in the server, whose disk needs 0.3.
-7. **A herd's turn takes seconds.** In the job start, 4,000 lookups of each new name go to one set, and half of the wait is for its batch lock.
+1. **Every path depends on a few sets, and the farm stops with them.** Each mount renews each directory of its path every second. The three sets with the top directories served 15,000 to 17,000 reads a second, and the median set 2,500.
+   Lookups and `getattr` are 54 of a frame's 112 ms. When one server of the root's set rebooted, one of the other two machines reached its packet limit, with a round trip of over 700 ms, although a server answers a read in 0.1 ms.
+   **Nine seconds had under 6,000 frames each**, and sets 0 and 40 had 89% of the time of slow calls. To try: leases of many seconds for directories that do not change, or more readable copies of them.
+2. **A late set gets more load, and delays every path walk.** A directory has shards on 64 of the 80 sets. `getattr` reads those whose summary is late, although a path walk needs only the permissions. That was 34% of the time of slow calls in the second column,
+   and 22% in the first. Set 40 holds no top directory, and served 7,300 reads a second, six times the median. To try: one read by the inode's replicas for all clients.
+3. **A publish sends 33 requests where the limit counts 9.** Create, write and rename send 11.5, path walks and the lookups of the two names 8.7, and background work 13. Server machines spend twice as long on sending as in the servers.
+   A frame costs 3.3 ms of the servers' CPU time, 6 ms of the mounts', and 11 ms of the network's. A durable round takes a mean of 16 ms, of which 5 are in the server, whose disk needs 0.3; the median round trip under load is 7.6 ms.
+   To try: one register for a name and its temporary names, and no lookup before an exclusive create.
+4. **Probes.** An idle mount on 80 sets sends 49 a second, so the farm sends 200,000, which is 15% of the network's limit. They keep the promise that `status` shows one client's broken path within seconds.
+5. **A job start takes 64 times its limit**, while the machines are 60% idle. All 4,000 lookups of a new name go to one set, each mount sends 53 requests for its lookups, and one machine of that set had a round trip of 334 ms.
+   An [earlier commit](farm-load.md#4020-mounts-on-real-machines) took 0.7 s on other hosts, and [8 shards](shard-count.md#narrower-directories) took under half of the time. Whether it is a regression is not traced.
+6. **The tail is slow client machines**: 39% of the first column's time, and half of the second's. A file system cannot move a task, but a mount can cost less. On the earlier cluster, the largest symbols in its profile were those of polling
+   (`sched_yield`, `epoll_wait`). `mount_polling = false` was not measured here.
 
-## Narrower directories
-
-| 3,920 mounts | 64 shards | 8 shards |
-|---|---|---|
-| 20 frames each into one directory, s | 4.9; 7.3; 15.7 | 9.5; 10.9; 19.9 |
-| job start, s | 3.7; 3.9; 5.4 | 1.4; 1.7; 5.2 |
-| list 200 frames, s | 3.0; 4.1; 4.5 | 0.8; 1.1; 1.5 |
-
-384 sessions of the library published 48,000 to 57,000 frames a second into one directory of 64 shards, and 30,000 to 36,000 with 16. No spread is best for both a hot directory and a job start.
-
-## The second question
-
-Do the changes of reconnection-storms.md let the same job pass a reboot, and what do they gain on the same machines?
+Large frames are within twice their limit, and pieces nearly so at the 90%.

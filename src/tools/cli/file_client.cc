@@ -113,6 +113,12 @@ Task<Result<Attributes>> CreateOrReplace(FileClient& client, const Location& loc
   co_return attributes;
 }
 
+mode_t ReadUmask() {
+  const mode_t mask = umask(0);
+  umask(mask);
+  return mask;
+}
+
 std::string MakeTemporaryName() {
   uint64_t number = 0;
   MENDFS_CHECK(getrandom(&number, sizeof(number), 0) == sizeof(number));

@@ -76,6 +76,9 @@ Task<Result<>> VisitDirectory(FileClient& client, FileId directory_id,
 Task<Result<Attributes>> CreateOrReplace(FileClient& client, const Location& location,
                                          std::function<Task<Result<Attributes>>(const Location&)> create);
 
+// REQUIRES: no other thread creates a file.
+mode_t ReadUmask();
+
 // A random hidden name, under which a copy is completed.
 std::string MakeTemporaryName();
 

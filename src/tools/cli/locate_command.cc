@@ -59,6 +59,10 @@ Task<Result<>> LocatePath(FileClient& client, const LocateArguments& arguments) 
     report["file_id"] = entry->file_id;
     add_placement("data", fmt::format("Inode {} and its data", entry->file_id),
                   co_await LocateFile(client.session, entry->file_id));
+    if (S_ISDIR(entry->type)) {
+      report["shard_count"] = GetShardCount(entry->file_id);
+      if (!arguments.prints_json) fmt::print("Shards: {}\n", GetShardCount(entry->file_id));
+    }
   }
   if (arguments.prints_json) fmt::print("{}\n", SerializeReport(report));
   CO_RETURN_IF_ERROR(entry);

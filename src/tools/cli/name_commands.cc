@@ -1,4 +1,4 @@
-// mendfs mv, mendfs rm.
+// mendfs mkdir, mendfs mv, mendfs rm.
 #include "base/task_group.h"
 #include "client/transaction/entries.h"
 #include "tools/cli/file_client.h"
@@ -8,6 +8,11 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxConcurrentUnlinks = 256;
+
+struct MakeDirectoryArguments {
+  std::vector<std::string> paths;
+  uint32_t shard_count = 0;
+};
 
 struct MoveArguments {
   std::string source;
@@ -19,6 +24,14 @@ struct RemoveArguments {
   std::vector<std::string> paths;
   bool is_recursive = false;
 };
+
+Task<Result<>> MakeDirectoryAtPath(FileClient& client, const std::string& path, uint32_t shard_count) {
+  CO_ASSIGN_OR_RETURN(const Location location,
+                      co_await ResolvePath(client.session, client.credentials, path));
+  const NewFile directory{.mode = S_IFDIR | (ACCESSPERMS & ~ReadUmask()), .shard_count = shard_count};
+  CO_RETURN_IF_ERROR(co_await Create(client.session, client.credentials, location, directory));
+  co_return {};
+}
 
 Task<Result<>> MovePath(FileClient& client, const MoveArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const Location source,
@@ -126,6 +139,23 @@ Task<Result<>> RemovePath(FileClient& client, const std::string& path, bool is_r
   co_return co_await Unlink(client.session, client.credentials, location);
 }
 
+void AddMakeDirectoryCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<MakeDirectoryArguments>();
+  CLI::App& command = *app.add_subcommand("mkdir", "Create directories, without a mount");
+  AddListArgument(command, "PATH", arguments->paths, "Paths from the root of the file system");
+  command
+      .add_option("--shards", arguments->shard_count,
+                  "The most replica sets that hold the names of this directory, and of each one that is "
+                  "created below it; by default inherited")
+      ->check(CLI::IsMember({1, 2, 4, 8, 16, 32, 64, 128}));
+  SetFileAction(command, [arguments](FileClient& client) -> Task<Result<>> {
+    for (const std::string& path : arguments->paths) {
+      CO_RETURN_IF_ERROR(AddPath(path, co_await MakeDirectoryAtPath(client, path, arguments->shard_count)));
+    }
+    co_return {};
+  });
+}
+
 void AddMoveCommand(CLI::App& app) {
   const auto arguments = std::make_shared<MoveArguments>();
   CLI::App& move = *app.add_subcommand("mv", "Rename a file or directory atomically, without a mount");
@@ -154,6 +184,7 @@ void AddRemoveCommand(CLI::App& app) {
   });
 }
 
+const CommandRegistration kMakeDirectoryRegistration(AddMakeDirectoryCommand);
 const CommandRegistration kMoveRegistration(AddMoveCommand);
 const CommandRegistration kRemoveRegistration(AddRemoveCommand);
 

@@ -30,13 +30,6 @@ struct Destination {
   Location location;  // To which `path` led.
 };
 
-// REQUIRES: no other thread creates a file.
-mode_t ReadUmask() {
-  const mode_t mask = umask(0);
-  umask(mask);
-  return mask;
-}
-
 Result<std::vector<LocalFile>> OpenSources(const LocalFile& directory, std::span<const std::string> names) {
   std::vector<LocalFile> sources;
   for (const std::string& name : names) {
