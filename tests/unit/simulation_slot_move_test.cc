@@ -55,9 +55,10 @@ class SlotMoveTest : public testing::Test, public SlotMoveRun {
   }
 
   void LimitCopyRate(uint64_t bytes_per_second) {
-    for (size_t index = 0; index < kReplicaCount; ++index)
-      cluster_.fabric.GetLink(GetMember(kDestinationSet, index).host).receive_bytes_per_second =
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+      cluster_.fabric.GetLink(GetMember(kDestinationSet, replica_index).host).receive_bytes_per_second =
           bytes_per_second;
+    }
   }
 
   const Location unrecorded_{kRootId, "unrecorded"};

@@ -189,9 +189,10 @@ Duration SlotMove::GetSyncLatency() {
 // Clients wait this long if the mover dies. Only slow disks or links, which delay every call, extend it.
 Duration SlotMove::ChooseSealTimeout() {
   const Timing& timing = context_.timing;
-  if (slow_seal_count_ == 0)
+  if (slow_seal_count_ == 0) {
     return std::clamp(kSyncsPerSealTimeout * GetSyncLatency(), timing.lock_duration,
                       2 * timing.lock_duration);
+  }
   const int shift = std::clamp(slow_seal_count_ - kMaxShortSealCount + 1, 0, kMaxBackoffShift);
   return std::min(2 * timing.lock_duration * (1 << shift), timing.GetMaxSealTimeout());
 }

@@ -22,9 +22,10 @@ Task<Result<>> CheckImportsHaveEnded(MoveContext& context, Slot slot) {
                        [&] { return call.CountStatus(Status::kOk) == kReplicaCount; });
   for (const std::optional<ReadReply>& reply : call.replies) {
     const Result<Value> value = reply ? DecodeReplyValue(key, *reply, 0) : Value();
-    if (!value || value->FindGate() == nullptr || value->FindGate()->state != GateState::kMoved)
+    if (!value || value->FindGate() == nullptr || value->FindGate()->state != GateState::kMoved) {
       co_return MakeError(EAGAIN, "a replica of set {} has not cancelled the import",
                           context.GetOwnSetIndex());
+    }
   }
   co_return {};
 }

@@ -20,9 +20,10 @@ Task<Result<>> ScanSlotOfReplica(ReplicaSet& set, size_t replica_index, Slot slo
       co_await scheduler.Sleep(std::exchange(retry_delay, 2 * retry_delay + timing.vote_hedge_delay));
       continue;
     }
-    if (!page || !page->lost_keys.empty())
+    if (!page || !page->lost_keys.empty()) {
       co_return MakeError(EAGAIN, "the scan of replica {} of set {} has failed", replica_index,
                           set.GetIndex());
+    }
     for (ScanRow& row : page->rows) {
       set.GetCluster().clock.Observe(row.record.version.ballot.clock);
       if (GetKind(row.key) != KeyKind::kSlotGate) visit(row);
