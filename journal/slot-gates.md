@@ -24,6 +24,7 @@ Each of these was found by reading the code against the plan.
 | A creator writes a new inode without a prepare. | The source's floor refuses that accept once the file has been deleted. The destination has no such floor, and would revive it. | The gate refuses ballots up to the witnesses' clock. |
 | An import brings back blobs that an earlier value had dropped, also after a release. | The audit's list of deleted blobs, or an audit that is still running, erases acknowledged data. | An import replaces the list. An audit erases only under the move id with which it began. |
 | An imported blob id can be above the version of its import. | The sweep after a rejoin takes the blob for garbage. | The replica refuses such an import. |
+| A file above 2 MiB takes several imports, each of which may free blobs. | Its audit stays queued until the slot opens. From 65,536 such files, `status` would call the server behind. | An import with the extent map of its predecessor queues none. |
 | A page fault cannot use a lease below 0.1 s, and gets none after the deadline. | It would stall before each seal, and for 2 s after the death of a mover. | A new page lease lasts at least 0.3 s. Renewals still end by the deadline, so the witness recalls only the holders that are faulting. Full leases for all would put a recall of every mount into the pause. |
 | A recovered or restored set has old gates. | A slot has two owners, or none. | See below. |
 

@@ -380,11 +380,12 @@ TEST_F(SlotGateTest, ImportOfADeletedFileCancelsTheErasureOfItsBlobs) {
   const BlobBytes bytes = BlobBytes::ComputeChecksums(MakeBlobKey(file_key, blob_id), Buffer::Copy("data"));
   Version version;
   const auto import_value = [&](const Value& value, Version new_version) {
+    const Version predecessor = std::exchange(version, new_version);
     return Run(SendAccept({.key = file_key,
                            .record = {new_version, Encode(value)},
-                           .predecessor = std::exchange(version, new_version),
+                           .predecessor = predecessor,
                            .blobs = std::vector(value.new_blobs.size(), bytes),
-                           .frees_blobs = value.IsTombstone()},
+                           .frees_blobs = predecessor != Version()},
                           kImport));
   };
   const auto list_deleted_blobs = [&] {
@@ -394,6 +395,9 @@ TEST_F(SlotGateTest, ImportOfADeletedFileCancelsTheErasureOfItsBlobs) {
   EXPECT_EQ(import_value(file, {{.clock = blob_id.version.ballot.clock - 1}, 1}), Status::kMalformed);
   version = {};
   ASSERT_EQ(import_value(file, MakeVersion()), Status::kOk);
+  // A further accept of the same extent map leaves no garbage.
+  ASSERT_EQ(import_value(file, MakeVersion()), Status::kOk);
+  EXPECT_FALSE(store->Get(Table::kAudits, file_key));
   ASSERT_EQ(import_value(Value(), MakeVersion()), Status::kOk);
   EXPECT_THAT(list_deleted_blobs(), ElementsAre(blob_id));
   ASSERT_EQ(import_value(file, MakeVersion()), Status::kOk);

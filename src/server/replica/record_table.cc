@@ -18,6 +18,12 @@ constexpr int kLateAcceptMemoryFactor = 4;
 constexpr size_t kMaxCachedValueBytes = 512;
 constexpr size_t kMaxCachedOrphanCount = 131072;
 
+bool HasExtentMapOf(const Record& record, const Value& value) {
+  const Result<Value> stored = Decode<Value>(record.value);
+  return stored && stored->FindInode() != nullptr && value.FindInode() != nullptr &&
+         Encode(stored->FindInode()->extent_map) == Encode(value.FindInode()->extent_map);
+}
+
 }  // namespace
 
 RecordTable::RecordTable(Scheduler& scheduler, Store& store, Identity& identity, const Timing& timing,
@@ -150,10 +156,14 @@ void RecordTable::StoreAccepted(const AcceptRequest& request, const Value& value
   const EncodedRecord record(request.record, value);
   const std::vector<BlobId> deleted_blobs = ListDeletedBlobs(request.key, state, record.traits);
   std::vector<BlobId> replaced_pages = ListReplacedPages(request.key, state, value);
-  // An import may bring back the blobs that an earlier value has dropped, so no list of those may remain.
   if (GetKind(request.key) == KeyKind::kInode &&
-      gates_.GetState(GetSlot(request.key)) == GateState::kImporting)
+      gates_.GetState(GetSlot(request.key)) == GateState::kImporting) {
+    // A large file takes several accepts, and its audit would stay queued until the slot opens.
+    if (may_have_garbage && is_successor && HasExtentMapOf(LoadRecord(request.key), value))
+      may_have_garbage = false;
+    // An import may bring back the blobs that an earlier value has dropped, so no list of those may remain.
     may_have_garbage |= !replaced_pages.empty() || audits_.Find(request.key);
+  }
   StoreRecord(request.key, state, record, ReplicaMask().set().reset(identity_.GetReplicaIndex()));
   work_tables_.GetTombstones().Flush();
   for (size_t index = 0; index < request.blobs.size(); ++index) {
