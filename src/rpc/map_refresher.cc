@@ -17,6 +17,8 @@ void MapRefresher::CompareVersions(const HeaderExtension& extension, const Reply
   if (cluster_.LacksSets() && extension.redirect && !has_newer_layout && layout_search_.IsEmpty())
     layout_search_.Spawn(SearchLayout());
   if (!has_newer_layout && extension.slot_map_version <= cluster_.GetSlotMap().GetVersion()) return;
+  if (has_newer_layout && (!layout_offer_ || extension.layout_version >= layout_offer_->layout_version))
+    layout_offer_ = {extension.layout_version, 0, source.server_index, std::string(source.address)};
   // A search for the members of a silent set has found this server, and calls wait for its map.
   if (has_newer_layout || !source.member_index) ExpediteFetch();
   // Of equal offers the latest is kept, because its sender is the most likely to answer.
@@ -82,6 +84,14 @@ Task<> MapRefresher::SearchLayout() {
     }
   }
   co_await cluster_.scheduler.Sleep(cluster_.timing.hedge_delay);
+}
+
+Task<> MapRefresher::FetchLayout() {
+  const TimePoint deadline = cluster_.scheduler.GetTime() + cluster_.timing.quorum_timeout;
+  co_await FetchNow();
+  while (layout_offer_ && layout_offer_->layout_version > cluster_.map.layout_version &&
+         cluster_.scheduler.GetTime() < deadline)
+    co_await FetchOffer(*layout_offer_);
 }
 
 Task<> MapRefresher::FetchNow() {

@@ -37,6 +37,8 @@ class MapRefresher {
   void ExpediteFetch();
   // The same for what replies have offered so far, and waits for it, but for at most Timing::round_timeout.
   Task<> FetchNow();
+  // Returns once this process has the newest layout that a reply has shown, or after Timing::quorum_timeout.
+  Task<> FetchLayout();
 
  private:
   struct Offer {
@@ -54,7 +56,8 @@ class MapRefresher {
   Task<> SearchLayout();
 
   ClusterClient& cluster_;
-  std::optional<Offer> offer_;  // The newest that has not been fetched.
+  std::optional<Offer> layout_offer_;  // The latest with the newest layout.
+  std::optional<Offer> offer_;         // The newest that has not been fetched.
   // A redirect corrects one slot at once. The others can wait, so a rebalance costs few fetches.
   TimePoint next_fetch_time_ = TimePoint::min();
   bool has_seen_changes_ = false;

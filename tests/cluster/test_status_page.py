@@ -78,8 +78,7 @@ def test_page_follows_the_cluster(start_cluster, work_directory):
         assert banner.rect["y"] >= browser.execute_script("return scrollY") > 0
 
 
-def test_page_follows_a_rebalance(start_cluster, work_directory, monkeypatch):
-    monkeypatch.setenv("MENDFS_TEST_GROWTH", "1")
+def test_page_follows_a_rebalance(start_cluster, work_directory):
     cluster = start_cluster(1, 0)
     with (run_monitor(cluster.config, work_directory / "monitor.log") as url,
           open_browser(url, work_directory / "profile") as browser):

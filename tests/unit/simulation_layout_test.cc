@@ -122,8 +122,9 @@ TEST_F(SimulatedLayoutTest, AServerThatMissedItsReplacementBecomesASpareAfterIts
     EXPECT_TRUE(co_await WaitForHeal(session_));
     GetServer(8).Crash(CrashType::kProcess);
     EXPECT_TRUE(co_await WaitForState(6, ReplicaState::kVoting));
-    EXPECT_TRUE(co_await DrainSet(session_, set_index));
-    EXPECT_TRUE(co_await RemoveSet(session_, set_index));
+    // Each command starts without the set's epoch and members.
+    EXPECT_TRUE(co_await DrainSet(cluster_.AddClient("drain", Role::kAdmin).GetSession(), set_index));
+    EXPECT_TRUE(co_await RemoveSet(cluster_.AddClient("remove", Role::kAdmin).GetSession(), set_index));
     for (const size_t index : {6, 7, 9}) GetServer(index).Crash(CrashType::kProcess);
     GetServer(8).Start();
     EXPECT_TRUE(co_await WaitForState(8, ReplicaState::kSpare));

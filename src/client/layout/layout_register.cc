@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/task_group.h"
-#include "rpc/call.h"
+#include "client/layout/call_members.h"
 #include "rpc/server_connection.h"
 
 namespace mendfs {
@@ -61,12 +61,11 @@ Task<Result<bool>> RefreshLayout(Session& session) {
 
 Task<bool> MergeSlotMapOfSet(ReplicaSet& set) {
   ClusterClient& cluster = set.GetCluster();
-  Call call(set, cluster.MakeSlotMapRequest());
-  const bool has_quorum = co_await call.GatherQuorum({.initial_count = kReplicaCount});
-  for (const std::optional<SlotMapReply>& reply : call.replies) {
+  const auto replies = co_await CallMembers(set, cluster.MakeSlotMapRequest(), kQuorumSize);
+  for (const std::optional<SlotMapReply>& reply : replies) {
     if (reply) cluster.MergeSlotMapReply(*reply);
   }
-  co_return has_quorum;
+  co_return CountReplies(replies) >= kQuorumSize;
 }
 
 Task<> RefreshSlotMap(ClusterClient& cluster) {

@@ -4,6 +4,7 @@
 
 #include "base/key_order.h"
 #include "base/task_group.h"
+#include "client/layout/call_members.h"
 #include "client/layout/layout_register.h"
 #include "client/operations/get_capacity.h"
 #include "rpc/call.h"
@@ -14,16 +15,13 @@ namespace {
 // A thousand pages. A longer scan would delay a command by minutes.
 constexpr uint64_t kMaxMeasuredBlobCount = 1000 * kMaxBatchCount;
 
-// Its servers may not have been started, so there is no retry.
 Task<std::optional<SetCapacity>> MeasureUnusedSet(ReplicaSet& set) {
-  Call<StatusRequest> call(set, {});
-  co_await call.Gather({.initial_count = kReplicaCount},
-                       [&] { return call.CountStatus(Status::kOk) == kReplicaCount; });
+  const auto replies = co_await CallMembers(set, StatusRequest{});
   const auto is_voting = [](const std::optional<ServerStatus>& status) {
     return status && status->state == ReplicaState::kVoting;
   };
-  if (!std::ranges::all_of(call.replies, is_voting)) co_return std::nullopt;
-  co_return ComputeSetCapacity(call.replies);
+  if (!std::ranges::all_of(replies, is_voting)) co_return std::nullopt;
+  co_return ComputeSetCapacity(replies);
 }
 
 // Returns false if the replica stops answering.

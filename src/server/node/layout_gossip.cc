@@ -106,9 +106,10 @@ Task<> LayoutGossip::ActivateOwnSet() {
         static_cast<int64_t>(identity.GetReplicaIndex());
     co_await context_.scheduler.Sleep(cluster_.timing.survey_interval * (1 + 4 * position) / 4);
     if (!is_joining() || !identity.IsVoting() || !identity.AreAllVoting()) continue;
-    const Result<> result =
-        co_await ChangeLayoutAndPlan(context_.GetSession(), [](Layout&) { return Result<>(); });
-    if (result) continue;
+    // Another server's plan stays, or slots that have moved could get yet another target.
+    const Result<> result = co_await ChangeLayoutAndPlan(
+        context_.GetSession(), [&](Layout&) { return is_joining() ? Result<>() : MakeError(EALREADY); });
+    if (result || !is_joining()) continue;
     if (const std::string cause = FormatError(result.error()); std::exchange(logged_cause, cause) != cause)
       spdlog::warn("set {} gets no slots yet: {}", identity.GetSetIndex(), cause);
     co_await context_.scheduler.Sleep(cluster_.timing.reachability_interval);

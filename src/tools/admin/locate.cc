@@ -86,7 +86,7 @@ Task<Placement> LocateKey(Session& session, Key key) {
   while (true) {
     Placement placement = co_await LocateKeyInSet(session, cluster.GetSetOfKey(key), key);
     // A redirect may name a set that only a newer layout has.
-    co_await cluster.GetMapRefresher().FetchNow();
+    co_await cluster.GetMapRefresher().FetchLayout();
     if (placement.set_index == cluster.GetSetIndexOfKey(key)) co_return placement;
   }
 }

@@ -4,8 +4,8 @@
 
 #include "base/task_group.h"
 #include "client/health/server_probe.h"
+#include "client/layout/call_members.h"
 #include "client/layout/layout_register.h"
-#include "rpc/call.h"
 #include "rpc/map_refresher.h"
 
 namespace mendfs {
@@ -14,17 +14,15 @@ namespace {
 constexpr int kPollIntervalDivisor = 20;
 
 Task<> AskSetForMoves(ReplicaSet& set, uint64_t layout_version, SetProgress& progress) {
-  Call<GetMoveStatusRequest> call(set, {});
-  co_await call.Gather({.initial_count = kReplicaCount},
-                       [&] { return call.CountStatus(Status::kOk) == kReplicaCount; });
+  const auto replies = co_await CallMembers(set, GetMoveStatusRequest{});
   const auto is_settled = [&](const std::optional<MoveStatus>& moves) {
     return moves && moves->layout_version == layout_version &&
            moves->owned_slot_count == progress.target_slot_count && moves->slots_to_move == 0 &&
            moves->importing_count == 0 && moves->slots_to_release == 0;
   };
-  progress.is_settled = std::cmp_greater_equal(std::ranges::count_if(call.replies, is_settled), kQuorumSize);
+  progress.is_settled = std::cmp_greater_equal(std::ranges::count_if(replies, is_settled), kQuorumSize);
   // Only the mover has the rates, but it may be behind the two others.
-  progress.moves = *std::ranges::max_element(call.replies, {}, [&](const std::optional<MoveStatus>& moves) {
+  progress.moves = *std::ranges::max_element(replies, {}, [&](const std::optional<MoveStatus>& moves) {
     return std::tuple(moves.has_value(), progress.is_settled && is_settled(moves), moves && moves->is_mover);
   });
 }
@@ -104,7 +102,7 @@ Task<Result<RebalanceStatus>> FetchRebalanceStatus(Session& session) {
   // The replies may reveal a newer layout.
   do {
     status = co_await AskSetsForMoves(cluster);
-    co_await cluster.GetMapRefresher().FetchNow();
+    co_await cluster.GetMapRefresher().FetchLayout();
   } while (status.layout_version != cluster.map.layout_version);
   if (std::ranges::none_of(status.sets, &std::optional<MoveStatus>::has_value, &SetProgress::moves)) {
     const Channel& channel = cluster.GetSet(status.sets.front().set_index).GetChannel(0);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/task_group.h"
-#include "rpc/call.h"
+#include "client/layout/call_members.h"
 #include "tools/admin/rebalance_status.h"
 #include "tools/admin/server_statuses.h"
 #include "tools/admin/set_changes.h"
@@ -41,8 +41,9 @@ Result<> CheckSetIsEmpty(const RebalanceStatus& status, size_t set_index, bool i
 
 // A client that knows only the removed set as the owner of a slot asks any other server.
 Task<Result<>> StoreSlotMapInSet(ClusterClient& cluster, size_t set_index) {
-  Call call(cluster.GetSet(set_index), MergeSlotMapRequest{cluster.MakeSlotMapReply()});
-  if (co_await call.GatherQuorum({.initial_count = kReplicaCount})) co_return {};
+  const MergeSlotMapRequest request{cluster.MakeSlotMapReply()};
+  if (CountReplies(co_await CallMembers(cluster.GetSet(set_index), request, kQuorumSize)) >= kQuorumSize)
+    co_return {};
   co_return MakeError(EBUSY, "set {} has not stored the slot map; try again once it has a quorum", set_index);
 }
 

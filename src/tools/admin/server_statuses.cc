@@ -66,7 +66,7 @@ class ReportCollector {
     // Each pass may reveal further members and sets.
     while (StartPass()) {
       co_await calls_.WaitForAll();
-      co_await session_.cluster.GetMapRefresher().FetchNow();
+      co_await session_.cluster.GetMapRefresher().FetchLayout();
     }
     for (auto& [server_index, report] : spares_) {
       const auto is_member = [index = server_index](const ServerReport& member) {

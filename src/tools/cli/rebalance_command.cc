@@ -98,7 +98,6 @@ Result<> RunRebalanceWait(const RebalanceArguments& arguments) {
 }
 
 void AddRebalanceCommand(CLI::App& app) {
-  if (std::getenv("MENDFS_TEST_GROWTH") == nullptr) return;
   CLI::App& group = *app.add_subcommand("rebalance", "Follow and control the moves of data between sets")
                          ->require_subcommand(1);
   const auto add_command = [&](const char* name, const char* description, const auto& action) {

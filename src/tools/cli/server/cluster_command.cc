@@ -109,10 +109,8 @@ void AddClusterCommand(CLI::App& app) {
   SetAction(start, [arguments] { return StartCluster(*arguments); });
   SetAction(add_command("down", "Unmount and stop everything; the data stays"),
             [arguments] { return LocalCluster::Open(arguments->directory).and_then(&LocalCluster::Stop); });
-  if (std::getenv("MENDFS_TEST_GROWTH") != nullptr) {
-    SetAction(add_command("add-set", "Start three more servers, and add them as a set"),
-              [arguments] { return AddLocalSet(*arguments); });
-  }
+  SetAction(add_command("add-set", "Start three more servers, and add them as a set"),
+            [arguments] { return AddLocalSet(*arguments); });
   add_server_command("kill", "Send SIGKILL to a server", [](const LocalCluster& cluster, size_t index) {
     return StopProcesses(std::array{cluster.GetServerProcess(index)}, SIGKILL);
   });

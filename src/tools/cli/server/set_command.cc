@@ -86,7 +86,6 @@ Result<> RunSetRemove(const SetArguments& arguments) {
 }
 
 void AddSetCommands(CLI::App& app) {
-  if (std::getenv("MENDFS_TEST_GROWTH") == nullptr) return;
   const auto add_command = [](CLI::App& group, const char* name, const char* description,
                               const auto& action) {
     const auto arguments = std::make_shared<SetArguments>();
