@@ -245,6 +245,32 @@ TEST_F(SlotMoveTest, BusySlotIsNamedAndMovesOnceItsWriterStops) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(SlotMoveTest, FileWithALostBlobBlocksOnlyItsSlotUntilItIsRemoved) {
+  const auto scenario = [&]() -> Task<> {
+    const Slot intact_slot = GetFileSlot(co_await MakeFile({kRootId, "intact"}, "content"));
+    co_await AddDestination();
+    const Key key = MakeInodeKey(MakeFileId(1000, 1, 300));
+    Inode inode{.mode = S_IFREG, .size = 1, .link_ids = {{1, 1}}};
+    inode.extent_map.pages.push_back({0, {{.sequence = 1}, 0, 55}, 1});
+    const auto store_value = [&](Value value) -> Task<> {
+      EXPECT_TRUE(co_await admin_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
+        proposal.Modify().content = value.content;
+        return {};
+      }));
+    };
+    co_await store_value({.content = inode});
+    co_await SetSlotTargets(admin_, {GetSlot(key), intact_slot}, kDestinationSet);
+    co_await Sleep(1min);
+    const MoveStatus status = co_await GetMoveStatus(kSourceSet);
+    EXPECT_EQ(status.slots_to_move, 1);
+    EXPECT_EQ(status.slots_to_release, 0);
+    EXPECT_EQ(status.blocked_slots.at(0).reason, "no replica has a blob of " + FormatKey(key));
+    co_await store_value({});
+    co_await WaitForRelease(kSourceSet);
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(SlotMoveTest, PauseStopsACopyAndResumeContinuesIt) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await CreateUnrecorded(16 * kMaxAtomicBytes);
