@@ -31,6 +31,9 @@ continues at its new set, from the next key (`tools/admin/slot_coverage`).
 
 - A new mount failed after the set of the root was removed. The file marked that set as removed, the client therefore did not search for its servers, and that search is how it learns the slot map. Running mounts were not affected.
 - `server recover` with the original file would not have asked the spares that were added later. It now takes them from a running server, and refuses if the survivor's copy has servers that it does not know.
+- The simulator kept one session for all commands, and hid two faults of a new process. Its first call to a set is in epoch 0, so `set remove` took a set with a later epoch for silent (`client/layout/call_members.h`).
+  And after one failed fetch of the layout, `rebalance status` printed the initial targets (`MapRefresher::FetchLayout`).
+- A server that had missed its replacement stayed a voter of a removed set for ever. It now erases its store and becomes a spare.
 - `set remove` was to refuse the last initial set without `--force`. It rewrites the file and prints a warning instead, because a cluster that began with one set could otherwise never follow the guide.
 
 A client stores no map. One that starts with a file whose servers are all gone needs the new file.
