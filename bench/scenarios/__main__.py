@@ -10,7 +10,7 @@ from pathlib import Path
 
 SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server-fault", "disk-loss",
                   "corruption", "full-disk", "quorum-loss", "large-set", "steady-unlink", "restarts",
-                  "frame-pieces"]
+                  "frame-pieces", "growth"]
 # Firewall rules, mounts and processes of a scenario stay in these namespaces, and end with it.
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 

@@ -31,12 +31,14 @@ def parse_arguments() -> argparse.Namespace:
     partial.set_defaults(function=run_local_check, profile="partial")
     month = commands.add_parser("run-month", help="check one with spares through a month; needs root")
     month.set_defaults(function=run_local_check, profile="month")
+    growth = commands.add_parser("run-growth", help="check one that grows and shrinks; needs root")
+    growth.set_defaults(function=run_local_check, profile="growth", duration=None)
     for command in (partial, month):
         command.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="default: every fault")
     for command in (run, partial):
         command.add_argument("--duration", type=float, help="seconds; every fault occurs at least once")
     month.set_defaults(duration=None)
-    for command in (run, partial, month):
+    for command in (run, partial, month, growth):
         command.add_argument("size", choices=["small", "full"], help="full is longer and asserts latencies")
         command.add_argument("--directory", type=Path, help="a new directory for the records and the logs")
 
@@ -62,7 +64,7 @@ def parse_arguments() -> argparse.Namespace:
     bulk.add_argument("--threads", type=int, default=64)
     status.add_argument("config", help="the cluster's configuration file")
     status.add_argument("--mendfs", default="mendfs", help="the executable")
-    for command in (run, partial, month, record):
+    for command in (run, partial, month, growth, record):
         command.add_argument("--seed", type=int, default=1)
 
     check = commands.add_parser("check", help="check the merged records")
@@ -89,12 +91,16 @@ def run_local_check(arguments: argparse.Namespace) -> int:
         ("partial", "full"): RunSize(2, 4, 4, 0, 20, asserts_latency=True),
         ("month", "small"): RunSize(1, 2, 2, 0, 13, asserts_latency=False),
         ("month", "full"): RunSize(2, 4, 4, 0, 60, asserts_latency=True, day_count=30),
+        ("growth", "small"): RunSize(2, 2, 2, 0, 2, asserts_latency=False),
+        ("growth", "full"): RunSize(2, 4, 4, 0, 13, asserts_latency=True),
     }[arguments.profile, arguments.size]
     size.duration_seconds = arguments.duration or size.duration_seconds
     with create_store_directory("mendfs-promises-") as directory:
         run = LocalRun((arguments.directory or Path(directory)).resolve(), size, arguments.seed)
         if arguments.profile == "process":
             return report_verdict(run.run_process_faults())
+        if arguments.profile == "growth":
+            return report_verdict(run.run_growth())
         run_faults = run.run_month if arguments.profile == "month" else run.run_partial_faults
         return report_verdict(run_faults(arguments.only))
 

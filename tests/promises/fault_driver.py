@@ -27,23 +27,31 @@ class FaultDriver:
 
     def run_faults(self, duration_seconds: float) -> None:
         """Runs shuffled rounds of all faults, at least one, and leaves every process running."""
-        faults: list[Callable[[], None]] = [
-            self._kill_minority, self._freeze_minority, self._wipe_minority, self._restart_in_turn,
-            self._stop_one_quorum, self._stop_every_quorum, self.kill_everything, self._kill_mount,
-            self._freeze_mount]
         deadline = time.monotonic() + duration_seconds
-        is_first_round = True
-        while is_first_round or time.monotonic() < deadline:
-            for inject_fault in self._random.sample(faults, len(faults)):
-                if is_first_round or time.monotonic() < deadline:
-                    time.sleep(self._random.uniform(2, 2 + self._long_fault_seconds / 4))
-                    inject_fault()
-            is_first_round = False
+        for index, inject_fault in enumerate(self._generate_faults()):
+            if index >= len(self._list_faults()) and time.monotonic() >= deadline:
+                return
+            self._wait_between_faults()
+            inject_fault()
 
     def kill_everything(self) -> None:
         with self._log_fault("quorum", "kill every server"), self._log_fault("client", "kill every mount"):
             kill_processes(self._cluster.list_process_ids())
             self._cluster.start()
+
+    def _list_faults(self) -> list[Callable[[], None]]:
+        return [self._kill_minority, self._freeze_minority, self._wipe_minority, self._restart_in_turn,
+                self._stop_one_quorum, self._stop_every_quorum, self.kill_everything, self._kill_mount,
+                self._freeze_mount]
+
+    def _generate_faults(self) -> Iterator[Callable[[], None]]:
+        """Yields shuffled rounds of all faults, without an end."""
+        faults = self._list_faults()
+        while True:
+            yield from self._random.sample(faults, len(faults))
+
+    def _wait_between_faults(self) -> None:
+        time.sleep(self._random.uniform(2, 2 + self._long_fault_seconds / 4))
 
     def _wait_randomly(self) -> None:
         time.sleep(self._long_fault_seconds * self._random.choice([0.03, 0.1, 0.3, 1]))

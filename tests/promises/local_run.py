@@ -12,6 +12,7 @@ from client_workload import read_back_tree
 from disk_cluster import DiskCluster
 from fault_driver import FaultDriver, get_recorder_id
 from fault_log import FaultLog, load_faults
+from growth_driver import REBALANCE_TIMEOUT_SECONDS, GrowthDriver
 from local_cluster import MENDFS_BINARY, Cluster, run_mendfs
 from month_cluster import OUTAGE_TIMEOUT_SECONDS, MonthCluster
 from month_driver import EVENTS, MONTH_EVENTS, MonthDriver
@@ -59,6 +60,23 @@ class LocalRun:
             self._verdict.figures["load_average"] = round(os.getloadavg()[0])
             driver.kill_everything()
             self._check_final_state(cluster)
+        return self._check_record(cluster.find_crashes())
+
+    def run_growth(self) -> Verdict:
+        size = self._size
+        self._maximum_duration_seconds += 2 * REBALANCE_TIMEOUT_SECONDS
+        with Cluster(self._cluster_directory, size.set_count, size.mount_count) as cluster:
+            driver = GrowthDriver(cluster, FaultLog(self._fault_path), self._seed, size.long_fault_seconds,
+                                  self._verdict)
+            create_tree(cluster.mounts[0] / TREE_NAME, "driver")
+            try:
+                with self._record_with_status(cluster):
+                    driver.run_growth()
+                self._verdict.figures["load_average"] = round(os.getloadavg()[0])
+                driver.kill_everything()
+                self._check_final_state(cluster)
+            except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
+                self._verdict.require(False, "recovery", f"the run ended early: {error!r}")
         return self._check_record(cluster.find_crashes())
 
     def run_partial_faults(self, names: Sequence[str]) -> Verdict:

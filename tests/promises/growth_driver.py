@@ -1,0 +1,58 @@
+"""Grows a local cluster and shrinks it again, while the faults of FaultDriver continue."""
+
+import subprocess
+import time
+from collections.abc import Sequence
+
+from fault_driver import FaultDriver
+from fault_log import FaultLog
+from local_cluster import MENDFS_BINARY, Cluster, run_mendfs
+from verdict import Verdict
+
+ADDED_SET_COUNT = 3
+# The first has the root. The slots of the second move twice.
+DRAINED_SET_INDEXES = (0, 3)
+REBALANCE_TIMEOUT_SECONDS = 1200
+
+
+class GrowthDriver(FaultDriver):
+    def __init__(self, cluster: Cluster, fault_log: FaultLog, seed: int, long_fault_seconds: float,
+                 verdict: Verdict) -> None:
+        super().__init__(cluster, fault_log, seed, long_fault_seconds)
+        self._verdict = verdict
+        self._faults = self._generate_faults()
+
+    def run_growth(self) -> None:
+        """Leaves every process running."""
+        with self._log_fault("server", "add sets"):
+            for _ in range(ADDED_SET_COUNT):
+                self._cluster.add_set()
+        self._inject_faults_until_rebalanced("growth", empty_set_indexes=())
+        for set_index in DRAINED_SET_INDEXES:
+            run_mendfs("set", "drain", "--config", self._cluster.config, set_index)
+        self._inject_faults_until_rebalanced("drain", DRAINED_SET_INDEXES)
+
+    def _inject_faults_until_rebalanced(self, phase: str, empty_set_indexes: Sequence[int]) -> None:
+        start_time = time.monotonic()
+        moving_fault_count = 0
+        command = [str(MENDFS_BINARY), "rebalance", "wait", "--config", str(self._cluster.config)]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as wait_process:
+            try:
+                while wait_process.poll() is None:
+                    if time.monotonic() > start_time + REBALANCE_TIMEOUT_SECONDS:
+                        raise TimeoutError(f"the {phase} did not end: {self._cluster.get_rebalance_status()}")
+                    with self._log_fault("server", f"slots move in the {phase}"):
+                        self._wait_between_faults()
+                        moving_fault_count += self._cluster.get_rebalance_status()["slots_to_move"] > 0
+                    next(self._faults)()
+            finally:
+                wait_process.kill()
+        self._verdict.require(wait_process.returncode == 0, "rebalance",
+                              f"`rebalance wait` exited with {wait_process.returncode} in the {phase}")
+        self._verdict.require(moving_fault_count > 0, "coverage", f"no fault met a move of the {phase}")
+        slot_counts = [entry["slot_count"] for entry in self._cluster.get_rebalance_status()["sets"]]
+        self._verdict.require([index for index, count in enumerate(slot_counts) if count == 0]
+                              == list(empty_set_indexes), "rebalance",
+                              f"the slot counts are {slot_counts} after the {phase}")
+        self._verdict.figures[phase] = {"seconds": round(time.monotonic() - start_time),
+                                        "faults_during_moves": moving_fault_count, "slot_counts": slot_counts}
