@@ -11,7 +11,7 @@ from loop_disks import replace_disk, unmount_disks_at_exit
 
 SCENARIO_NAMES = ["large-file", "rename-race", "backlog", "half-healed", "server-fault", "disk-loss",
                   "corruption", "full-disk", "quorum-loss", "large-set", "steady-unlink", "restarts",
-                  "frame-pieces"]
+                  "frame-pieces", "growth"]
 
 
 @pytest.mark.timeout(600)

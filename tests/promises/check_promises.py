@@ -100,7 +100,7 @@ def run_local_check(arguments: argparse.Namespace) -> int:
         if arguments.profile == "process":
             return report_verdict(run.run_process_faults())
         if arguments.profile == "growth":
-            return report_verdict(run.run_growth())
+            return report_verdict(run.run_growth(kills_mounts=arguments.size == "full"))
         run_faults = run.run_month if arguments.profile == "month" else run.run_partial_faults
         return report_verdict(run_faults(arguments.only))
 

@@ -2,24 +2,28 @@
 
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from fault_driver import FaultDriver
 from fault_log import FaultLog
-from local_cluster import MENDFS_BINARY, Cluster, run_mendfs
+from local_cluster import MENDFS_BINARY, Cluster, kill_processes, run_mendfs
 from verdict import Verdict
 
 ADDED_SET_COUNT = 3
 # The first has the root. The slots of the second move twice.
 DRAINED_SET_INDEXES = (0, 3)
 REBALANCE_TIMEOUT_SECONDS = 1200
+MAX_SLOTS_BETWEEN_FAULTS = 1500
+MOVE_TIMEOUT_SECONDS = 10
 
 
 class GrowthDriver(FaultDriver):
     def __init__(self, cluster: Cluster, fault_log: FaultLog, seed: int, long_fault_seconds: float,
-                 verdict: Verdict) -> None:
+                 verdict: Verdict, kills_mounts: bool) -> None:
+        """The open files of a killed mount delay the release of their slots by 5.5 minutes."""
         super().__init__(cluster, fault_log, seed, long_fault_seconds)
         self._verdict = verdict
+        self._kills_mounts = kills_mounts
         self._faults = self._generate_faults()
 
     def run_growth(self) -> None:
@@ -31,19 +35,45 @@ class GrowthDriver(FaultDriver):
         for set_index in DRAINED_SET_INDEXES:
             run_mendfs("set", "drain", "--config", self._cluster.config, set_index)
         self._inject_faults_until_rebalanced("drain", DRAINED_SET_INDEXES)
+        with self._log_fault("server", "remove the drained sets"):
+            for set_index in DRAINED_SET_INDEXES:
+                run_mendfs("set", "remove", "--config", self._cluster.config, set_index)
+            self._wait_between_faults()
+
+    def _list_faults(self) -> list[Callable[[], None]]:
+        omitted_faults = [] if self._kills_mounts else [self._kill_mount, self.kill_everything]
+        faults = [fault for fault in super()._list_faults() if fault not in omitted_faults]
+        return [*faults, self._kill_all_servers]
+
+    def _kill_all_servers(self) -> None:
+        with self._log_fault("quorum", "kill every server"):
+            kill_processes(self._cluster.list_process_ids()[:self._cluster.server_count])
+            self._cluster.start()
+
+    def _wait_for_moves(self) -> bool:
+        """Returns true once a random number of slots has moved, or false after a delay if none moves."""
+        status = self._cluster.get_rebalance_status()
+        expected_count = status["slots_to_move"] - self._random.randint(1, MAX_SLOTS_BETWEEN_FAULTS)
+        deadline = time.monotonic() + MOVE_TIMEOUT_SECONDS
+        while status["slots_to_move"] > max(expected_count, 0) and time.monotonic() < deadline:
+            time.sleep(0.05)
+            status = self._cluster.get_rebalance_status()
+        if status["moving_count"] > 0:
+            return True
+        self._wait_between_faults()
+        return False
 
     def _inject_faults_until_rebalanced(self, phase: str, empty_set_indexes: Sequence[int]) -> None:
         start_time = time.monotonic()
         moving_fault_count = 0
         command = [str(MENDFS_BINARY), "rebalance", "wait", "--config", str(self._cluster.config)]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as wait_process:
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as wait_process:
             try:
                 while wait_process.poll() is None:
                     if time.monotonic() > start_time + REBALANCE_TIMEOUT_SECONDS:
                         raise TimeoutError(f"the {phase} did not end: {self._cluster.get_rebalance_status()}")
                     with self._log_fault("server", f"slots move in the {phase}"):
-                        self._wait_between_faults()
-                        moving_fault_count += self._cluster.get_rebalance_status()["slots_to_move"] > 0
+                        moving_fault_count += self._wait_for_moves()
                     next(self._faults)()
             finally:
                 wait_process.kill()

@@ -62,12 +62,12 @@ class LocalRun:
             self._check_final_state(cluster)
         return self._check_record(cluster.find_crashes())
 
-    def run_growth(self) -> Verdict:
+    def run_growth(self, kills_mounts: bool) -> Verdict:
         size = self._size
         self._maximum_duration_seconds += 2 * REBALANCE_TIMEOUT_SECONDS
         with Cluster(self._cluster_directory, size.set_count, size.mount_count) as cluster:
             driver = GrowthDriver(cluster, FaultLog(self._fault_path), self._seed, size.long_fault_seconds,
-                                  self._verdict)
+                                  self._verdict, kills_mounts)
             create_tree(cluster.mounts[0] / TREE_NAME, "driver")
             try:
                 with self._record_with_status(cluster):

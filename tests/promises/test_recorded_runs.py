@@ -35,6 +35,11 @@ def test_promises_hold_under_every_fault():
 
 
 @pytest.mark.timeout(600)
+def test_promises_hold_while_the_cluster_grows_and_shrinks():
+    run_command(*COMMAND, "run-growth", "small", timeout_seconds=590)
+
+
+@pytest.mark.timeout(600)
 @pytest.mark.parametrize("fault_names", PARTIAL_FAULT_GROUPS.values(), ids=PARTIAL_FAULT_GROUPS)
 def test_promises_hold_under_partial_faults(fault_names):
     run_command(*COMMAND, "run-partial", "small", "--only", *fault_names, timeout_seconds=590)
