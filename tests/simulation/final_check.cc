@@ -10,6 +10,8 @@
 #include "client/directory/read_shards.h"
 #include "simulation/slot_moves.h"
 #include "tools/admin/fsck.h"
+#include "tools/admin/rebalance_status.h"
+#include "tools/admin/remove_set.h"
 #include "tools/admin/server_statuses.h"
 #include "tools/admin/wait_for_heal.h"
 
@@ -177,6 +179,26 @@ Task<Result<>> RunFinalCheck(Session& session, Recorder& recorder) {
   // A lease may hold an earlier summary of a directory.
   co_await session.scheduler.Sleep(session.cluster.timing.lease_duration);
   co_return co_await TreeReader(session, recorder).ReadTree();
+}
+
+Task<Result<>> CheckCommandsInNewSessions(SimulatedCluster& cluster, Session& session) {
+  const auto make_session = [&]() -> Session& {
+    return cluster.AddClient("command", Role::kAdmin).GetSession();
+  };
+  CO_ASSIGN_OR_RETURN(const FsckReport expected, co_await CheckConsistency(session));
+  CO_ASSIGN_OR_RETURN(const FsckReport report, co_await CheckConsistency(make_session()));
+  if (report.file_count != expected.file_count) {
+    co_return MakeError(EILSEQ, "fsck finds {} files in a new session; expected {}", report.file_count,
+                        expected.file_count);
+  }
+  CO_ASSIGN_OR_RETURN(const RebalanceStatus status, co_await FetchRebalanceStatus(make_session()));
+  if (!status.IsDone() || status.layout_version != session.cluster.map.layout_version)
+    co_return MakeError(EILSEQ, "the rebalance is not done, or has an old layout, in a new session");
+  for (const SetProgress& set : status.sets) {
+    if (set.state == SetState::kDraining)
+      CO_RETURN_IF_ERROR(co_await RemoveSet(make_session(), set.set_index));
+  }
+  co_return {};
 }
 
 }  // namespace mendfs

@@ -4,6 +4,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "simulation/recorder.h"
+#include "support/simulated_cluster.h"
 #include "tools/admin/fsck.h"
 
 namespace mendfs {
@@ -15,5 +16,9 @@ Task<Result<FsckReport>> CheckConsistency(Session& session);
 // into the history. Fails with EAGAIN if the cluster does not recover, and with EUCLEAN if it is
 // inconsistent.
 Task<Result<>> RunFinalCheck(Session& session, Recorder& recorder);
+
+// Runs fsck, `rebalance status` and the removal of each drained set, each in a new session that has only the
+// original configuration, as a command does. REQUIRES: RunFinalCheck has passed for `session`.
+Task<Result<>> CheckCommandsInNewSessions(SimulatedCluster& cluster, Session& session);
 
 }  // namespace mendfs

@@ -166,6 +166,8 @@ class Run final : public TestHooks {
     if (verdict && scenario_.spare_use != SpareUse::kNone)
       co_await WaitUntilSparesAreFree(administrator_.GetSession());
     if (verdict) verdict = co_await RunFinalCheck(administrator_.GetSession(), recorder_);
+    if (verdict && moves_)
+      verdict = co_await CheckCommandsInNewSessions(cluster_, administrator_.GetSession());
   }
 
   RunOptions options_;
