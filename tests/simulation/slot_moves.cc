@@ -117,8 +117,9 @@ Task<Result<SlotGate>> ReadSlotGate(Session& session, size_t set_index, Slot slo
 Task<Result<>> WaitForMoves(Session& session) {
   const Timing& timing = session.cluster.timing;
   // A release may wait for the open files of a killed client, and another move of the slot may follow it.
-  const TimePoint deadline =
-      session.scheduler.GetTime() + 3 * timing.GetSilenceLimit() + 10 * timing.operation_timeout;
+  // Servers that have missed the announcement of a layout find it at their next poll.
+  const TimePoint deadline = session.scheduler.GetTime() + 3 * timing.GetSilenceLimit() +
+                             10 * timing.operation_timeout + 2 * timing.reachability_interval;
   const auto wait_for_rebalance = [&]() -> Task<> { MENDFS_CHECK(co_await WaitForRebalance(session)); };
   TaskScope rebalance;
   rebalance.Spawn(wait_for_rebalance());
