@@ -145,6 +145,8 @@ void AddMoves(Random& random, Scenario& scenario) {
                     .paces_workload = random.DrawChance(0.8),
                     .focuses_faults = random.DrawChance(0.8)};
   scenario.workload.favors_open_files = random.DrawChance(0.15);
+  // Otherwise most runs end before a server polls the layout, or stores its slot map.
+  if (random.DrawChance(0.5)) cluster.timing.reachability_interval = 4 * cluster.timing.round_timeout;
   scenario.max_import_bytes = random.DrawOneOf<size_t>({1, 200, SIZE_MAX});
 }
 
