@@ -1,6 +1,5 @@
 """80 sets grow to 100 under load: the duration, the bytes that move, the balance and the slowest call."""
 
-import math
 import random
 import shutil
 import time
@@ -73,19 +72,18 @@ def move_slots(scenario: Scenario) -> None:
     scenario.record("move_seconds", time.monotonic() - start_time)
 
 
-def check_balance(scenario: Scenario, initial_set_count: int, file_count: int, initial_bytes: int) -> None:
+def check_balance(scenario: Scenario, initial_set_count: int, initial_bytes: int) -> None:
     slot_counts = [entry["slot_count"] for entry in scenario.cluster.get_rebalance_status()["sets"]]
-    assert sum(slot_counts) == SLOT_COUNT and compute_imbalance(slot_counts) <= MAX_IMBALANCE, slot_counts
+    assert sum(slot_counts) == SLOT_COUNT and min(slot_counts) > 0, slot_counts
+    # The planner balances bytes, so the counts of slots may differ more.
     scenario.record("slot_imbalance", compute_imbalance(slot_counts))
     wait_until(lambda: sum(get_data_bytes_by_set(scenario)) <= 1.02 * initial_bytes,
                "the deletion of the moved files at their sources, and of the load's frames", 120,
                interval_seconds=1)
     data_bytes = get_data_bytes_by_set(scenario)
     scenario.record("data_imbalance", compute_imbalance(data_bytes))
-    # Hashing alone spreads a set's file count by its square root.
-    max_imbalance = MAX_IMBALANCE + 3 / math.sqrt(file_count / len(data_bytes))
-    scenario.check_target(compute_imbalance(data_bytes) <= max_imbalance,
-                          f"data_imbalance of at most {max_imbalance:.2f}")
+    scenario.check_target(compute_imbalance(data_bytes) <= MAX_IMBALANCE,
+                          f"data_imbalance of at most {MAX_IMBALANCE}")
     moved_bytes = sum(data_bytes[initial_set_count:])
     scenario.record("moved_mib", moved_bytes // MIB)
     moved_ratio = moved_bytes / initial_bytes / (1 - initial_set_count / len(data_bytes))
@@ -119,5 +117,5 @@ def run_scenario(scenario: Scenario) -> None:
         if not load_directory.name.startswith("shot"):
             shutil.rmtree(load_directory)
     assert scenario.check_cluster()["file_count"] >= file_count
-    check_balance(scenario, initial_set_count, file_count, sum(data_bytes))
+    check_balance(scenario, initial_set_count, sum(data_bytes))
     visit_directories(scenario, directory_count, check_directory)
