@@ -141,6 +141,8 @@ void AddMoves(Random& random, Scenario& scenario) {
   SimulatedClusterOptions& cluster = scenario.cluster;
   cluster.set_count = random.DrawOneOf<size_t>({1, 1, 2});
   cluster.added_set_count = random.DrawOneOf<size_t>({2, 2, 3}) - cluster.set_count;
+  // As in production, a segment holds the layout of 32 KiB. A store's reserve counts in segments.
+  cluster.store.segment_bytes = std::max<uint64_t>(cluster.store.segment_bytes, 64U << 10U);
   scenario.moves = {.round_count = random.DrawOneOf<size_t>({2, 3, 5, 8}),
                     .paces_workload = random.DrawChance(0.8),
                     .focuses_faults = random.DrawChance(0.8)};
