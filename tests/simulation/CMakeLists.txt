@@ -35,6 +35,7 @@ foreach(rule TwoWitnesses ImageTakesHigherVersion AbortDiscardsWitnesses CommitC
                       --max-failures 1)
   set_tests_properties(simulation.moves_detect_removal_of_${rule} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")
 endforeach()
+add_simulation_test(projects --project --count 300)
 add_simulation_test(upgrades --upgrade --count 500)
 add_simulation_test(upgrades_detect_a_single_phase --upgrade --disable FinalizationHasTwoPhases --count 5000 --max-failures 1)
 set_tests_properties(simulation.upgrades_detect_a_single_phase PROPERTIES PASS_REGULAR_EXPRESSION "serves a client of level 0")

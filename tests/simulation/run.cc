@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/projects/settings.h"
 #include "simulation/fault_injector.h"
 #include "simulation/faulty_client.h"
 #include "simulation/final_check.h"
@@ -113,6 +114,21 @@ class Run final : public TestHooks {
     co_return co_await CheckConsistency(administrator_.GetSession());
   }
 
+  // The history must not show the trash, and fsck checks the usage.
+  Task<> CreateProject() {
+    Random& random = simulation_.GetRandom();
+    const ProjectChanges changes{.max_bytes = uint64_t{1} << 40U,
+                                 .trash_seconds = kMaxTrashSeconds,
+                                 .keeps_replaced_files = random.DrawChance(0.7)};
+    co_await administrator_.host.Sleep(random.DrawOneOf<Duration>({0ms, 0ms, 20ms, 200ms}));
+    co_await ChangeProject(changes);
+  }
+
+  Task<> ChangeProject(ProjectChanges changes) {
+    while (!co_await SetProject(administrator_.GetSession(), kRootId, changes))
+      co_await administrator_.host.Sleep(scenario_.cluster.timing.round_timeout);
+  }
+
   Task<> MonitorRedundancy(const FaultInjector& injector) {
     Random& random = simulation_.GetRandom();
     const bool waits_for_heal = random.DrawChance(0.3);
@@ -135,6 +151,8 @@ class Run final : public TestHooks {
                            fault_trigger_, takeover_, moves_ ? &*moves_ : nullptr);
     TaskGroup moves(administrator_.host);
     if (moves_) moves.Spawn(moves_->Run(workload, recorder_.GetHistory()));
+    TaskGroup project(administrator_.host);
+    if (options_.uses_project) project.Spawn(CreateProject());
     TaskGroup online_check(administrator_.host);
     if (scenario_.fault_level == FaultLevel::kNone) online_check.Spawn(CheckConsistencyUnderLoad());
     TaskScope monitor;
@@ -157,6 +175,10 @@ class Run final : public TestHooks {
     simulation_.Trace("FINAL CHECK");
     verdict = workload.GetAvailability();
     co_await moves.WaitForAll();
+    co_await project.WaitForAll();
+    // A killed client can leave a file of a slow call unlabeled, which is a known issue.
+    if (options_.uses_project && scenario_.fault_level != FaultLevel::kNone)
+      co_await ChangeProject({.relabels = true});
     if (verdict) verdict = co_await online_check.Join();
     if (verdict) verdict = redundancy_;
     if (upgrade) co_await upgrade->WaitForFinalization();

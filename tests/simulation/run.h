@@ -18,6 +18,7 @@ struct RunOptions {
   std::optional<FaultLevel> fault_level;
   bool is_tracing = false;
   bool finalizes_upgrade = false;  // See UpgradeChecker.
+  bool uses_project = false;       // The root becomes a project with a trash during the workload.
   bool moves_slots = false;        // See MoveWorkload.
 };
 

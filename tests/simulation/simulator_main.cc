@@ -237,6 +237,7 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--counts", options.prints_counts, "Print how often each branch, fault and outcome occurred");
   app.add_flag("--locks", options.runs_locks, "Run the file lock workload");
   app.add_flag("--upgrade", options.run.finalizes_upgrade, "Finalize an upgrade during each run");
+  app.add_flag("--project", options.run.uses_project, "Make the root a project with a trash during each run");
   app.add_flag("--moves", options.run.moves_slots, "Add and drain sets, and move the slots that are in use");
   mendfs::AddEnumOption(app, "--faults", options.run.fault_level, mendfs::kFaultLevelsByName,
                         "Replace the fault level that the seed draws");

@@ -434,6 +434,7 @@ void SimulatedDisk::SetHangMode(HangMode mode) {
 }
 
 bool SimulatedDisk::IsHanging(WorkQueue queue) const {
+  if (hang_mode_ == HangMode::kRepairJobs) return queue == WorkQueue::kRepair;
   const bool is_write = queue == WorkQueue::kLog || queue == WorkQueue::kBackground;
   return hang_mode_ == HangMode::kReadsAndWrites ||
          hang_mode_ == (is_write ? HangMode::kWrites : HangMode::kReads);

@@ -79,7 +79,7 @@ class SimulatedDisk final : public Disk {
   };
 
   // The jobs that do not complete. Reads of the index on the scheduler's thread never block.
-  enum class HangMode : uint8_t { kNone, kWrites, kReads, kReadsAndWrites };
+  enum class HangMode : uint8_t { kNone, kWrites, kReads, kReadsAndWrites, kRepairJobs };
 
   explicit SimulatedDisk(uint64_t seed, SimulatedDiskOptions options = {})
       : options_(options), random_(seed) {}

@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "client/change_times.h"
 #include "client/directory/read_shards.h"
+#include "client/projects/membership.h"
 #include "client/transaction/settle.h"
 
 namespace mendfs {
@@ -98,7 +99,8 @@ Task<Result<>> SettleAbandonedKey(Session& session, Key key) {
         CO_RETURN_IF_ERROR(co_await RestampAbandonedSource(session, source_key, receipt));
     }
   }
-  co_return co_await SettleValue(session, key, snapshot->value);
+  CO_RETURN_IF_ERROR(co_await SettleValue(session, key, snapshot->value));
+  co_return co_await CheckLabelOfAbandonedName(session, key, entry);
 }
 
 }  // namespace mendfs

@@ -31,4 +31,7 @@ Task<Result<>> CheckLinkWithinProject(Session& session, FileId file_project_id, 
 void CheckLabelIfSlow(Session& session, TimePoint start_time, LabeledDirectory source,
                       LabeledDirectory destination, const Link& link);
 
+// The same for a name whose client has not settled its change. Does nothing outside projects.
+Task<Result<>> CheckLabelOfAbandonedName(Session& session, Key entry_key, Entry entry);
+
 }  // namespace mendfs

@@ -35,16 +35,9 @@ class TrashRestorer {
   Task<Result<RestoreCounts>> Run() {
     PlanSteps();
     for (auto& [depth, steps] : steps_by_depth_) CO_RETURN_IF_ERROR(co_await RunSteps(steps));
-    // A record stays while the items in its directory need their path.
-    for (const auto& [depth, steps] : steps_by_depth_ | std::views::reverse) {
-      TaskGroup finishes(session_.scheduler);
-      for (const Step& step : steps) {
-        co_await finishes.WaitUntilBelow(kMaxConcurrentRestores);
-        if (step.directory_id != 0 && !finishes.HasFailed())
-          finishes.Spawn(FinishDirectory(step.directory_id));
-      }
-      CO_RETURN_IF_ERROR(co_await finishes.Join());
-    }
+    // A further run needs the items for the times of the directories.
+    CO_RETURN_IF_ERROR(co_await VisitSteps(&TrashRestorer::RestoreTime));
+    CO_RETURN_IF_ERROR(co_await VisitSteps(&TrashRestorer::EraseRestoredItem));
     co_return counts_;
   }
 
@@ -57,11 +50,13 @@ class TrashRestorer {
     const TrashMatch* match = nullptr;  // Null for a directory that only leads to matches.
     FileId directory_id = 0;
     Location target;
+    bool is_done = false;
   };
 
   // What has become of a directory of the search.
   struct Destination {
     Result<FileId> directory_id = 0;
+    bool is_created = false;   // By this run.
     bool is_restored = false;  // By this run or an earlier one.
     const TrashMatch* match = nullptr;
     const Removal* first_removal = nullptr;  // Of the matches in it.
@@ -131,9 +126,10 @@ class TrashRestorer {
   }
 
   // The steps have one target, and the newest is the first.
-  Task<Result<>> RestoreName(std::span<const Step> steps) {
-    for (const Step& step : steps) {
+  Task<Result<>> RestoreName(std::span<Step> steps) {
+    for (Step& step : steps) {
       const Result<> result = co_await RunStep(step);
+      step.is_done = result.has_value();
       if (result) continue;
       if (HasErrorCode(result, EROFS) || HasErrorCode(result, EIO)) co_return result;
       if (step.directory_id != 0)
@@ -175,6 +171,8 @@ class TrashRestorer {
         .mode = removed.mode, .shard_count = GetShardCount(step.directory_id), .attributes = &removed};
     const Credentials root;
     Result<Attributes> attributes = co_await Create(session_, root, step.target, file);
+    Destination& destination = destinations_.at(step.directory_id);
+    destination.is_created = attributes.has_value();
     if (attributes) ++counts_.directory_count;
     if (HasErrorCode(attributes, EEXIST)) attributes = co_await LookUp(session_, root, step.target);
     CO_RETURN_IF_ERROR(attributes);
@@ -184,13 +182,12 @@ class TrashRestorer {
       co_return MakeError(
           EEXIST, "a directory that more users can enter has its name now; rename that one, or use --to");
     }
-    Destination& destination = destinations_.at(step.directory_id);
     destination.directory_id = attributes->file_id;
     // Reads do not change the access time.
     destination.is_restored = directory->access_time == removed.access_time;
     if (!destination.is_restored || removed.project_settings.empty() || options_.destination) co_return {};
     CO_ASSIGN_OR_RETURN(const ProjectSettings settings, DecodeProjectSettings(removed.project_settings));
-    // An administrator may have raised a limit since an earlier run.
+    // An earlier run has stored the settings, which may have been changed since.
     const ProjectChanges changes{settings.max_bytes, settings.max_files, settings.trash_seconds,
                                  settings.keeps_replaced_files};
     co_return co_await SetProject(session_, attributes->file_id,
@@ -199,23 +196,23 @@ class TrashRestorer {
 
   Task<Result<>> RestoreFile(const Step& step, InodePointer parent) {
     const TrashItem& item = GetItem(*step.match);
-    CO_RETURN_IF_ERROR(
-        co_await ChargeQuota(session_, {parent->project_id, step.match->size, /*file_count=*/1}));
+    Result<> result =
+        co_await ChargeQuota(session_, {parent->project_id, step.match->size, /*file_count=*/1});
     const LinkRequest request{.file_id = item.file_id,
                               .entry_key = MakeEntryKey(step.target.directory_id, step.target.name),
                               .directory = std::move(parent),
                               .is_restore = true};
     const Credentials root;
-    Result<> result = co_await LinkFile(session_, root, request);
-    if (HasErrorCode(result, EEXIST)) {
-      CO_ASSIGN_OR_RETURN(const DirectoryEntry entry, co_await LookUpEntry(session_, root, step.target));
-      if (entry.file_id == item.file_id) result = {};
+    if (result) result = co_await LinkFile(session_, root, request);
+    if (HasErrorCode(result, EEXIST) || HasErrorCode(result, EDQUOT)) {
+      const Result<DirectoryEntry> entry = co_await LookUpEntry(session_, root, step.target);
+      if (entry) result = MakeResult(entry->file_id == item.file_id ? 0 : EEXIST);
     }
     if (HasErrorCode(result, ESTALE)) co_return MakeError(ENOENT, "it has just expired");
     CO_RETURN_IF_ERROR(result);
     ++counts_.file_count;
     if (options_.count_file) options_.count_file();
-    co_return co_await EraseItems(*step.match);
+    co_return {};
   }
 
   Task<Result<>> EraseItems(const TrashMatch& match) {
@@ -230,19 +227,45 @@ class TrashRestorer {
     co_return {};
   }
 
-  Task<Result<>> FinishDirectory(FileId directory_id) {
-    const Destination& destination = destinations_.at(directory_id);
-    const TrashParent& directory = search_.directories.at(directory_id);
-    if (!destination.directory_id) co_return {};
-    if (destination.is_restored) {
-      // The removals of its content have changed the time that the directory had at its own.
+  // Visits the steps that are done, the deepest first.
+  Task<Result<>> VisitSteps(Task<Result<>> (TrashRestorer::*visit)(const Step&)) {
+    TaskGroup visits(session_.scheduler);
+    for (const auto& [depth, steps] : steps_by_depth_ | std::views::reverse) {
+      for (const Step& step : steps) {
+        if (!step.is_done || visits.HasFailed()) continue;
+        visits.Spawn((this->*visit)(step));
+        co_await visits.WaitUntilBelow(kMaxConcurrentRestores);
+      }
+      CO_RETURN_IF_ERROR(co_await visits.Join());
+    }
+    co_return {};
+  }
+
+  // The removals of a directory's content have changed the time that it had at its own.
+  Task<Result<>> RestoreTime(const Step& step) {
+    if (step.directory_id == 0) co_return {};
+    const Destination& destination = destinations_.at(step.directory_id);
+    const TrashParent& directory = search_.directories.at(step.directory_id);
+    if (!destination.is_restored) co_return {};
+    Result<Attributes> attributes = co_await GetAttributes(session_, *destination.directory_id);
+    const WallTime removed_time = directory.inode.modification_time;
+    // An earlier run may have set it, and then erased the item that had it.
+    if (attributes && (destination.is_created || attributes->modification_time >= removed_time)) {
       const WallTime time = destination.first_removal != nullptr
                                 ? destination.first_removal->directory_modification_time
-                                : directory.inode.modification_time;
-      const Result<Attributes> result =
+                                : removed_time;
+      attributes =
           co_await SetAttributes(session_, {}, *destination.directory_id, {.modification_time = time});
-      if (!HasErrorCode(result, ESTALE)) CO_RETURN_IF_ERROR(result);
     }
+    if (!HasErrorCode(attributes, ESTALE)) CO_RETURN_IF_ERROR(attributes);
+    co_return {};
+  }
+
+  // The record of a directory stays while other items need it for their path.
+  Task<Result<>> EraseRestoredItem(const Step& step) {
+    if (step.directory_id == 0) co_return co_await EraseItems(*step.match);
+    const Destination& destination = destinations_.at(step.directory_id);
+    const TrashParent& directory = search_.directories.at(step.directory_id);
     if (!directory.item_index || destination.erased_count < directory.item_count) co_return {};
     const TrashMatch record =
         destination.match != nullptr ? *destination.match : TrashMatch{*directory.item_index};

@@ -73,8 +73,10 @@ Task<Result<>> TreeRepairs::RepairLink(const ListedFile& file) {
   CO_RETURN_IF_ERROR(co_await session_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
     const Inode* current = proposal.GetValue().FindInode();
     is_lost = current == nullptr;
-    if (!is_lost && !HasLink(*current, file.link))
-      proposal.Modify().GetOrCreate<Inode>().link_ids.push_back(file.link.id);
+    if (is_lost || HasLink(*current, file.link)) return {};
+    auto& repaired = proposal.Modify().GetOrCreate<Inode>();
+    repaired.link_ids.push_back(file.link.id);
+    if (!file.link.removal.empty()) repaired.trash_link_ids.push_back(file.link.id);
     return {};
   }));
   co_return is_lost ? co_await RemoveName(file) : Result<>();

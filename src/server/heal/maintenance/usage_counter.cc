@@ -30,14 +30,15 @@ Task<Outcome<UsageReply>> UsageCounter::ReadUsage(ReadUsageRequest request) {
   Replica& replica = context_.replica;
   if (!std::exchange(is_started_, true)) {
     replica.records.handle_project_inode = std::bind_front(&UsageCounter::RecordChange, this);
+    replica.gates.AddListener(std::bind_front(&UsageCounter::UpdateOwnership, this));
+    for (uint32_t slot = 0; slot < kSlotCount; ++slot) UpdateOwnership(slot);
     scans_.Spawn(ScanInodes());
   }
   if (cursor_) co_await scan_finished_.Wait(context_.scheduler.GetTime() + replica.timing.hedge_delay);
-  UsageReply reply{.is_counted = !cursor_ && replica.lost_keys.IsEmpty()};
+  UsageReply reply{.is_counted = !cursor_ && replica.lost_keys.IsEmpty() && !replica.gates.AreUnverified()};
   for (const size_t peer_index : replica.identity.GetPeerIndexes())
     reply.peer_lag_milliseconds[peer_index] = ConvertLagToMilliseconds(digests_.GetBacklogAge(peer_index));
   if (!reply.is_counted) co_return reply;
-  UpdateOwnedSlots();
   reply.slot_checksum = slot_checksum_;
   for (auto row = totals_.lower_bound({request.project_id, 0}); row != totals_.end(); ++row) {
     const auto [project_id, user_id] = row->first;
@@ -99,17 +100,15 @@ void UsageCounter::CountInode(std::string_view key, const ValueTraits& traits, i
   if (owned_slots_[GetSlot(key)]) AddOwnerCounts(totals_, owner, inode.GetCounts(), sign);
 }
 
-void UsageCounter::UpdateOwnedSlots() {
-  for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
-    const bool is_owned = !context_.replica.gates.IsForeign(slot);
-    if (is_owned == owned_slots_[slot]) continue;
-    owned_slots_[slot] = is_owned;
-    slot_checksum_ += is_owned ? ComputeSlotChecksum(slot) : -ComputeSlotChecksum(slot);
-    const auto slot_counts = counts_by_slot_.find(slot);
-    if (slot_counts == counts_by_slot_.end()) continue;
-    for (const auto& [owner, counts] : slot_counts->second)
-      AddOwnerCounts(totals_, owner, counts, is_owned ? 1 : -1);
-  }
+void UsageCounter::UpdateOwnership(Slot slot) {
+  const bool is_owned = !context_.replica.gates.IsForeign(slot);
+  if (is_owned == owned_slots_[slot]) return;
+  owned_slots_[slot] = is_owned;
+  slot_checksum_ += is_owned ? ComputeSlotChecksum(slot) : -ComputeSlotChecksum(slot);
+  const auto slot_counts = counts_by_slot_.find(slot);
+  if (slot_counts == counts_by_slot_.end()) return;
+  for (const auto& [owner, counts] : slot_counts->second)
+    AddOwnerCounts(totals_, owner, counts, is_owned ? 1 : -1);
 }
 
 }  // namespace mendfs

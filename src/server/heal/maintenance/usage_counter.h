@@ -18,7 +18,6 @@ namespace mendfs {
 class UsageCounter {
  public:
   UsageCounter(HealContext& context, const DigestExchange& digests) : context_(context), digests_(digests) {}
-  ~UsageCounter() { context_.replica.records.handle_project_inode = nullptr; }
 
   Task<Outcome<UsageReply>> ReadUsage(ReadUsageRequest request);
 
@@ -31,8 +30,8 @@ class UsageCounter {
   void RecordChange(const Key& key, const ValueTraits& previous, const ValueTraits& current);
   // `sign` is 1 or -1.
   void CountInode(std::string_view key, const ValueTraits& traits, int sign);
-  // Makes `totals_` cover the slots that the set owns now.
-  void UpdateOwnedSlots();
+  // Makes `totals_` cover the slot if the set owns it now.
+  void UpdateOwnership(Slot slot);
 
   HealContext& context_;
   const DigestExchange& digests_;
