@@ -40,7 +40,7 @@ def get_usage(cluster, *paths):
 
 
 def wait_for_usage(cluster, path, /, **expected_fields):
-    wait_until(lambda: expected_fields.items() <= get_usage(cluster, path).items(), f"usage {expected_fields}")
+    wait_until(lambda: expected_fields.items() <= get_usage(cluster, path).items(), str(expected_fields))
 
 
 def list_trash(cluster, path, *options):
@@ -55,8 +55,8 @@ def describe_tree(root):
             os.listdir(path)
         status = path.lstat()
         content = path.read_bytes() if stat.S_ISREG(status.st_mode) else None
-        descriptions[path] = (status.st_mode, status.st_uid, status.st_gid, status.st_nlink, status.st_mtime_ns,
-                              content, os.listxattr(path, follow_symlinks=False))
+        descriptions[path] = (status.st_mode, status.st_uid, status.st_gid, status.st_nlink,
+                              status.st_mtime_ns, content, os.listxattr(path, follow_symlinks=False))
     return descriptions
 
 
@@ -101,7 +101,8 @@ def test_replaced_files_are_kept_on_request_and_restored_elsewhere(cluster):
     for content in ["first", "second", "third"]:
         (root / "frame.tmp").write_text(content)
         (root / "frame.tmp").rename(root / "frame")
-    assert [item["was_replaced"] for item in list_trash(cluster, "/show/frame", "--since", "1h")] == [True] * 2
+    items = list_trash(cluster, "/show/frame", "--since", "1h")
+    assert [item["was_replaced"] for item in items] == [True, True]
     assert list_trash(cluster, "/show/frame", "--until", "2020-01-31") == []
     expect_failure(cluster, "nothing was restored", "trash", "restore", "/show/frame")
     first_time = run_on_cluster(cluster, "trash", "list", "/show").stdout.splitlines()[1][:26]
@@ -170,8 +171,9 @@ def test_project_on_a_tree_in_use_counts_its_files_by_user(cluster):
     def publish_frames(stop_event):
         show = cluster.mounts[1] / "show"
         for index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
-            (show / f"shot{index % 10}" / "frame.tmp").write_bytes(bytes(1000))
-            (show / f"shot{index % 10}" / "frame.tmp").rename(show / f"shot{index % 7}" / f"frame{index % 300}")
+            source = show / f"shot{index % 10}" / "frame.tmp"
+            source.write_bytes(bytes(1000))
+            source.rename(show / f"shot{index % 7}" / f"frame{index % 300}")
 
     with run_until_exit([publish_frames]):
         run_on_cluster(cluster, "project", "set", "/show")
@@ -208,7 +210,7 @@ def test_quota_stops_writes_and_shows_in_df(start_cluster, work_directory, mount
     (cluster.mounts[0] / "outside").write_bytes(bytes(MIB))
     for path in list(root.iterdir()):
         path.unlink()
-    wait_until(lambda: get_error_code(lambda: (root / "frame").write_bytes(bytes(MIB))) == 0, "a write succeeds")
+    wait_until(lambda: get_error_code(lambda: (root / "frame").write_bytes(bytes(MIB))) == 0, "a write")
 
     (work_directory / "large").write_bytes(bytes(64 * MIB))
     expect_failure(cluster, "limit of 8388608 bytes", "put", work_directory / "large", "/show/large")

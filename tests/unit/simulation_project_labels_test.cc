@@ -195,9 +195,10 @@ TEST_P(LabelRuleTest, CountsTheFileOfADeadClientsDelayedCreate) {
   DisableRuleOnRequest(SafetyRule::kSlowCallChecksProject);
   const auto scenario = [&]() -> Task<> {
     cluster_.fabric.conditions.keepalive_timeout = 1h;
+    cluster_.fabric.conditions.retransmit_timeout = 100ms;
     worker_.GetSession().reader.DisableLeases();
     int miscount = 0;
-    for (int index = 0; index < 10; ++index) {
+    for (int index = 0; index < 12; ++index) {
       const FileId project_id = co_await AddDirectory(fmt::format("/show{}", index));
       ExpectSuccess(co_await CreateFile(project_id, "first"));
       co_await Sleep(1s);

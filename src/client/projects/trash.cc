@@ -71,10 +71,15 @@ Task<Result<>> KeepDirectory(Session& session, const Credentials& credentials,
   const FileId directory_id = pending.link.file_id;
   CO_ASSIGN_OR_RETURN(ProjectSettings settings,
                       co_await LoadSettings(session, pending.directory->project_id));
-  // Only the inode tells whether the directory is the root of a project.
-  if (settings.trash_seconds == 0 && !session.cluster.GetSetOfKey(MakeInodeKey(directory_id)).HasQuorum())
-    co_return {};
-  CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await ReadInode(session, directory_id));
+  // Only the inode tells whether the directory is the root of a project. The read takes no lease, for which
+  // the removal would wait if this client died.
+  const bool is_optional = settings.trash_seconds == 0;
+  const Result<SnapshotPointer> snapshot =
+      co_await session.reader.Read(MakeInodeKey(directory_id), {.is_optional = is_optional});
+  if (!snapshot && is_optional) co_return {};
+  CO_RETURN_IF_ERROR(snapshot);
+  const Inode* directory = (*snapshot)->value.FindInode();
+  if (directory == nullptr) co_return {};
   if (const auto own = DecodeProjectSettings(directory->project_settings); own && own->trash_seconds != 0)
     settings = *own;
   if (settings.trash_seconds == 0) co_return {};
@@ -144,9 +149,10 @@ Task<Result<>> AddToTrash(Session& session, const Credentials& credentials, Pend
   // With ESTALE, another client has removed the name. With EMLINK, the file has other links.
   if (HasErrorCode(result, ENOSPC) || HasErrorCode(result, ESTALE) || HasErrorCode(result, EMLINK))
     co_return {};
-  if (HasErrorCode(result, ENOENT))
+  if (HasErrorCode(result, ENOENT)) {
     co_return MakeError(EROFS,
                         "the trash directory of the project is lost; run `mendfs project set` on its root");
+  }
   co_return MarkNotApplied(result);
 }
 

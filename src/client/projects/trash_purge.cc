@@ -66,9 +66,10 @@ Task<Result<uint64_t>> PurgeTrashForSpace(Session& session, std::span<const File
                           co_await session.reader.Read(MakeInodeKey(file_id)));
       const Inode* inode = snapshot->value.FindInode();
       // The links of a file share its bytes, which the last one frees.
-      if (inode != nullptr && inode->CountNames() == 0 && inode->GetAllocatedBytes() != 0)
+      if (inode != nullptr && inode->CountNames() == 0 && inode->GetAllocatedBytes() != 0) {
         byte_count =
             std::max<uint64_t>(inode->GetAllocatedBytes() / std::max<size_t>(inode->link_ids.size(), 1), 1);
+      }
       co_return {};
     };
     TaskGroup reads(session.scheduler);

@@ -58,9 +58,10 @@ void UsageChecker::AddInode(size_t set_index, FileId file_id, const Version& ver
   Project& project = projects_[inode.project_id];
   project.state_hash += HashVersion(version);
   if (inode.link_ids.empty()) return;
-  if (IsProjectRoot(file_id, inode))
+  if (IsProjectRoot(file_id, inode)) {
     project.is_labeling =
         DecodeProjectSettings(inode.project_settings).value_or(ProjectSettings{}).is_labeling;
+  }
   if (!is_directory && name_count == 1) ++project.single_name_count;
   const CountedInode counted{IsProjectRoot(file_id, inode), is_directory, name_count == 0,
                              inode.GetAllocatedBytes()};

@@ -4,7 +4,7 @@
 #include "client/projects/membership.h"
 #include "client/projects/project_list.h"
 #include "client/projects/settings.h"
-#include "tools/admin/reports.h"
+#include "tools/admin/project_report.h"
 #include "tools/cli/file_client.h"
 #include "tools/cli/terminal.h"
 #include "tools/cli/user_names.h"
@@ -40,27 +40,6 @@ Task<Result<>> RunProjectRemove(FileClient& client, const ProjectArguments& argu
   co_return co_await RemoveProject(client.session, directory_id, [&] { ++client.file_count; });
 }
 
-void AddUsageFields(const UsageCounts& counts, Report& report) {
-  report["used_bytes"] = counts.used_bytes;
-  report["file_count"] = counts.file_count;
-  report["directory_count"] = counts.directory_count;
-  report["trash_bytes"] = counts.trash_bytes;
-  report["trash_file_count"] = counts.trash_file_count;
-}
-
-Report MakeProjectJson(const ProjectReport& project) {
-  const auto make_limit = [](uint64_t limit) { return limit != 0 ? Report(limit) : Report(nullptr); };
-  const ProjectSettings& settings = project.settings;
-  Report report = {{"path", project.path}};
-  AddUsageFields(project.usage, report);
-  report["max_bytes"] = make_limit(settings.max_bytes);
-  report["max_files"] = make_limit(settings.max_files);
-  report["trash_seconds"] = settings.trash_seconds;
-  report["trash_replaced"] = settings.keeps_replaced_files;
-  report["is_complete"] = !settings.is_labeling;
-  return report;
-}
-
 void PrintProjectTable(std::span<const ProjectReport> projects) {
   constexpr const char* kFormat = "{:>10} {:>10} {:>12} {:>12} {:>12} {:>10} {:>14}  {}\n";
   fmt::print(kFormat, "USED", "MAX BYTES", "FILES", "DIRECTORIES", "MAX FILES", "TRASH", "TRASH SECONDS",
@@ -88,7 +67,7 @@ void PrintProjectWithUsers(const ProjectReport& project, bool prints_json) {
                     [](const auto& user) { return std::pair(user.second.used_bytes, user.first); });
   UserNames names;
   if (prints_json) {
-    Report report = MakeProjectJson(project);
+    Report report = MakeProjectReport(project);
     report["users"] = Report::array();
     for (const auto& [user_id, counts] : users) {
       report["users"].push_back({{"user_id", user_id}, {"user", names.GetName(user_id)}});
@@ -123,7 +102,7 @@ Task<Result<>> ShowAllProjects(FileClient& client, bool prints_json) {
   CO_ASSIGN_OR_RETURN(const std::vector<ProjectReport> projects, co_await ListProjects(client.session));
   if (prints_json) {
     Report reports = Report::array();
-    for (const ProjectReport& project : projects) reports.push_back(MakeProjectJson(project));
+    for (const ProjectReport& project : projects) reports.push_back(MakeProjectReport(project));
     fmt::print("{}\n", SerializeReport({{"projects", reports}}));
   } else if (projects.empty()) {
     fmt::print("There are no projects. `mendfs project set` creates one.\n");
