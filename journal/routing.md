@@ -61,4 +61,5 @@ The first row was measured by accident: the new policy ignored replies of epoch 
 
 - A comparison with the *emptiest* set was rejected by reasoning. During a rebalance it would send all new files to the few slots of the added set, which is busy with imports. The mean is weighted by slots.
 - A client that has not heard from other sets first tried one of them blindly. In a full cluster with one added set, that put a file on another full set, and its first write failed. It now pings them, eight at a time, from 90% on.
+- With other seeds the same test still failed in 2 of 40 runs: a set at 99% counted as emptier than the mean, which one slot of an empty set hardly lowers. From 95% on the limit therefore follows the emptiest set.
 - New files can use an added set only from its first slot on.

@@ -1,11 +1,13 @@
 #include "client/file_placement.h"
 
 #include <algorithm>
+#include <numeric>
 #include <span>
 #include <vector>
 
 #include "base/test_hooks.h"
 #include "rpc/call.h"
+#include "rpc/map_refresher.h"
 
 namespace mendfs {
 namespace {
@@ -14,6 +16,8 @@ namespace {
 constexpr int kMarginDivisor = 8;
 // From here on, a client that knows of no emptier set asks those that have not replied to it lately.
 constexpr int kNearlyFullPercent = 90;
+// From here on, a set gets no new files while another one has much more space, however few slots that has.
+constexpr int kCriticalPercent = 95;
 constexpr size_t kMaxSurveyedSetCount = 8;  // At a time.
 constexpr int kSurveyTimeoutFactor = 10;    // Of the hedge delay.
 constexpr int kMaxReplyAgeFactor = 4;       // Of the interval at which a mount pings all servers.
@@ -33,6 +37,17 @@ bool AcceptsNewFiles(ClusterClient& cluster, size_t set_index) {
   return set == nullptr || set->AcceptsNewFiles();
 }
 
+// Of the active sets that take new files. Returns 100 if none is known.
+int FindMinUsedPercent(ClusterClient& cluster) {
+  int min_percent = 100;
+  for (size_t index = 0; index < cluster.GetSetCount(); ++index) {
+    if (cluster.GetSlotMap().GetSlotCount(index) > 0 && cluster.map.IsSetActive(index) &&
+        AcceptsNewFiles(cluster, index))
+      min_percent = std::min(min_percent, FindUsedPercent(cluster, index).value_or(100));
+  }
+  return min_percent;
+}
+
 // The mean is weighted by slots. A set that has only begun to import would otherwise get all new files.
 int ComputeMaxUsedPercent(ClusterClient& cluster) {
   double sum = 0;
@@ -44,7 +59,9 @@ int ComputeMaxUsedPercent(ClusterClient& cluster) {
     sum += static_cast<double>(cluster.GetSlotMap().GetSlotCount(index) * *percent);
   }
   const double mean = slot_count > 0 ? sum / static_cast<double>(slot_count) : 100;
-  return static_cast<int>(mean + (100 - mean) / kMarginDivisor);
+  const auto max_percent = static_cast<int>(mean + (100 - mean) / kMarginDivisor);
+  if (max_percent < kCriticalPercent) return max_percent;
+  return std::clamp(std::midpoint(FindMinUsedPercent(cluster), 100), kCriticalPercent - 1, max_percent);
 }
 
 // Returns a random slot among those of the sets for which is_eligible(set_index) is true.
@@ -103,21 +120,28 @@ Task<bool> SurveySets(ClusterClient& cluster, std::span<const size_t> set_indexe
   co_return pending_count == 0;
 }
 
+// A create commits on the entry's set alone, so only the first write would show that another one is full.
+Task<> SearchSetWithSpace(ClusterClient& cluster) {
+  const auto is_found = [&] { return FindMinUsedPercent(cluster) < kNearlyFullPercent; };
+  if (is_found()) co_return;
+  // An added set may have got its first slot since the last fetch.
+  co_await cluster.GetMapRefresher().FetchNow();
+  const std::vector<size_t> unknown_indexes = ListUnknownSets(cluster);
+  for (std::span remaining(unknown_indexes); !remaining.empty() && !is_found();) {
+    const std::span batch = remaining.first(std::min(remaining.size(), kMaxSurveyedSetCount));
+    if (!co_await SurveySets(cluster, batch)) break;
+    remaining = remaining.subspan(batch.size());
+  }
+}
+
 }  // namespace
 
 Task<Slot> ChooseFileSlot(ClusterClient& cluster, Slot entry_slot) {
+  if (cluster.GetSetOfSlot(entry_slot).GetUsedPercent() >= kNearlyFullPercent)
+    co_await SearchSetWithSpace(cluster);
   const ReplicaSet& entry_set = cluster.GetSetOfSlot(entry_slot);
-  const int entry_percent = entry_set.GetUsedPercent().value_or(0);
-  if (entry_set.AcceptsNewFiles() && entry_percent <= 100 / kMarginDivisor) co_return entry_slot;
+  if (entry_set.AcceptsNewFiles() && entry_set.GetUsedPercent() <= 100 / kMarginDivisor) co_return entry_slot;
   std::optional<Slot> slot = DrawSlotOfEmptierSet(cluster, entry_set);
-  // A create commits on the entry's set alone, so only the first write would show that another one is full.
-  const std::vector<size_t> unknown_indexes =
-      !slot && entry_percent >= kNearlyFullPercent ? ListUnknownSets(cluster) : std::vector<size_t>();
-  for (std::span remaining(unknown_indexes); !slot && !remaining.empty();) {
-    const std::span batch = remaining.first(std::min(remaining.size(), kMaxSurveyedSetCount));
-    remaining = co_await SurveySets(cluster, batch) ? remaining.subspan(batch.size()) : remaining.first(0);
-    slot = DrawSlotOfEmptierSet(cluster, entry_set);
-  }
   if (slot) CountBranch("new file placed on an emptier set");
   if (!slot && !entry_set.AcceptsNewFiles())
     slot = DrawSlot(cluster, [&](size_t index) { return AcceptsNewFiles(cluster, index); });

@@ -11,8 +11,7 @@ from local_cluster import run_mendfs
 from posix_support import expect_errno, open_descriptor
 
 
-def test_open_files_locks_mappings_and_programs_survive_a_drain(start_cluster, monkeypatch):
-    monkeypatch.setenv("MENDFS_TEST_GROWTH", "1")
+def test_open_files_locks_mappings_and_programs_survive_a_drain(start_cluster):
     cluster = start_cluster()
     holder, other = cluster.mounts
     for name in ("unlinked", "locked", "mapped"):

@@ -3,11 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "base/task_group.h"
+#include "client/data/page_leases.h"
 #include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/operations.h"
 #include "client/projects/usage.h"
-#include "simulation/page_cache.h"
 #include "simulation/slot_moves.h"
 #include "tools/admin/set_changes.h"
 #include "unit/disabled_rule.h"
@@ -22,6 +22,40 @@ using enum OperationType;
 constexpr Duration kMaxDeletionDelay = 20s;
 
 Slot GetFileSlot(FileId file_id) { return GetSlot(MakeInodeKey(file_id)); }
+
+// The pages of one small file. Unlike the cache of the random simulation, it never delays an invalidation.
+class PromptPageCache final : public LeasedPageCache {
+ public:
+  explicit PromptPageCache(Session& session) : scheduler_(session.scheduler), leases_(session, *this) {}
+
+  Task<std::string> Read(FileId file_id) {
+    if (bytes_ && scheduler_.GetTime() < deadline_) co_return *bytes_;
+    Buffer bytes;
+    const auto read_pages = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
+      SnapshotPointer snapshot;
+      CO_ASSIGN_OR_RETURN(bytes, co_await attempt.ReadBytes({0, 100}, {}, snapshot));
+      co_return GetContentVersion(*snapshot->value.FindInode());
+    };
+    EXPECT_TRUE(co_await leases_.ReadUnderLease(file_id, read_pages));
+    co_return bytes_.emplace(bytes.GetView());
+  }
+
+ private:
+  bool IsOpen(FileId /*file_id*/) override { return true; }
+  bool SetDeadline(FileId /*file_id*/, TimePoint deadline) override {
+    deadline_ = deadline;
+    return true;
+  }
+  Task<bool> Invalidate(FileId /*file_id*/, TimePoint /*timeout_time*/) override {
+    bytes_.reset();
+    co_return true;
+  }
+
+  Scheduler& scheduler_;
+  std::optional<std::string> bytes_;
+  TimePoint deadline_;
+  PageLeases leases_;
+};
 
 class RoutingRun : public DirectedRun {
  protected:
@@ -233,7 +267,7 @@ TEST_F(RoutingTest, LeasedPagesShowEachWriteAroundAMove) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await MakeFile(location_, "0");
     const size_t set_index = co_await AddSet();
-    PageCache pages(node_.GetSession());
+    PromptPageCache pages(node_.GetSession());
     TaskGroup moves(client_.host);
     moves.Spawn(MoveAndRelease({GetFileSlot(file_id)}, set_index));
     for (int index = 0; index < 200; ++index) {
@@ -241,7 +275,7 @@ TEST_F(RoutingTest, LeasedPagesShowEachWriteAroundAMove) {
       EXPECT_TRUE(co_await Write(admin_, {}, file_id, 0, Buffer::Copy(bytes)));
       for (int read_index = 0; read_index < 5; ++read_index) {
         const Duration start_time = simulation_.GetTrueTime();
-        EXPECT_EQ((co_await pages.Read(file_id, 0, 100)).value_or("error"), bytes);
+        EXPECT_EQ(co_await pages.Read(file_id), bytes);
         EXPECT_LT(simulation_.GetTrueTime() - start_time, 200ms);
         co_await Sleep(10ms);
       }
