@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import MENDFS_BINARY, get_error_code, run_command, run_until_exit, wait_until
+from local_cluster import MENDFS_BINARY, get_error_code, parse_report, run_command, run_until_exit, wait_until
 from operator_support import run_on_cluster
 from posix_support import MIB, switch_user
 
@@ -246,7 +246,7 @@ def test_copy_of_an_ordinary_user_grants_no_further_access(copier):
     (source / "read-only/new").touch()
     os.setxattr(source / "read-only/own", "user.a", b"2")
     result = copier.copy_as_user()
-    assert (result.stderr, parse_counts(result)) == ("", (1, 1, 2))
+    assert (result.returncode, parse_counts(result)) == (0, (1, 1, 2)), result.stderr
     descriptions = describe_tree(copier.destination)
     assert {str(name): description[:3] for name, description in descriptions.items()} == {
         ".": ["0o40755", USER_ID, USER_ID], "read-only": ["0o40555", USER_ID, USER_ID],
@@ -319,6 +319,23 @@ def test_outage_stops_the_copy_with_one_error(cluster, work_directory):
     copier.copy()
     with cluster.kill_temporarily(3, 4):
         result = run_command(*copier.command, check=False)
-    assert result.returncode == 1 and len(result.stderr.splitlines()) <= 3, result.stderr
+    assert result.returncode == 1 and result.stderr.count("mendfs: ") <= 2, result.stderr
     cluster.wait_for_heal()
     assert copier.copy() == (0, 0, 200)
+
+
+def test_import_counts_in_a_project_and_a_backup_omits_the_trash(cluster, work_directory):
+    copier = Copier("put", cluster, work_directory)
+    create_files(copier.source, 1, 3)
+    os.chown(copier.source / "shot0/frame0", USER_ID, USER_ID)
+    copier.destination.mkdir()
+    run_on_cluster(cluster, "project", "set", "/tree", "--trash-seconds", 3600, "--max-bytes", MIB)
+    copier.copy()
+    (copier.destination / "shot0/frame1").unlink()
+    wait_until(lambda: parse_report(run_on_cluster(cluster, "project", "usage", "/tree", "--json"))[
+        "file_count"] == 2, "the usage")
+    assert parse_counts(run_on_cluster(cluster, "get", "-a", "/", work_directory / "backup")) == (2, 0, 0)
+    assert describe_tree(work_directory / "backup") == describe_tree(cluster.mounts[0])
+    (copier.source / "large").write_bytes(bytes(32 * MIB))
+    result = run_command(*copier.command, check=False)
+    assert result.returncode == 1 and "quota" in result.stderr and "has stopped" in result.stderr

@@ -78,6 +78,29 @@ def test_page_follows_the_cluster(start_cluster, work_directory):
         assert banner.rect["y"] >= browser.execute_script("return scrollY") > 0
 
 
+def test_page_shows_clients_and_projects(start_cluster, work_directory):
+    cluster = start_cluster(1, 1)
+    names = ["<img src=x>", 'a"\n\\', os.fsdecode(b"\xff"), os.fsdecode(b"\xfe")]
+    for name in names:
+        (cluster.mounts[0] / name).mkdir()
+    (cluster.mounts[0] / names[0] / "frame").write_bytes(bytes(250_000))
+    with (run_monitor(cluster.config, work_directory / "monitor.log") as url,
+          open_browser(url, work_directory / "profile") as browser):
+        wait_until(lambda: get_texts(browser, "#project-summary")[0].startswith("None."), "no project")
+        for name in names:
+            run_on_cluster(cluster, "project", "set", f"/{name}", "--max-bytes", 1_000_000, "--max-files", 10)
+        expected_cells = [f"/{names[0]}", "250.0 kB", "1.0 MB (25% used)", "1", "10 (10% used)", "0 B"]
+        wait_until(lambda: len(get_texts(browser, "#projects tr")) == 4
+                   and get_texts(browser, "#projects tr:first-child td") == expected_cells, "the projects")
+        wait_until(lambda: get_texts(browser, "#clients td:first-child") == [os.uname().nodename], "the host")
+        assert get_texts(browser, "img") == [] and browser.get_log("browser") == []
+        assert not browser.find_element("id", "rebalance-section").is_displayed()
+        metrics = fetch_url(url + "metrics")
+        check_metrics(metrics)
+        assert len(set(re.findall(r"(?m)^mendfs_project_max_files(.*) 10$", metrics))) == 4
+        assert 'mendfs_set_slots{set="0"} 16384' in metrics
+
+
 def test_page_follows_a_rebalance(start_cluster, work_directory):
     cluster = start_cluster(1, 0)
     with (run_monitor(cluster.config, work_directory / "monitor.log") as url,

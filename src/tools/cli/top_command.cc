@@ -62,7 +62,7 @@ Task<Result<>> ShowClientLoad(Session& session, const TopArguments& arguments) {
   const bool repeats = !arguments.prints_json && isatty(STDOUT_FILENO) != 0;
   ClientLoadSampler sampler(session);
   CO_RETURN_IF_ERROR(co_await sampler.SampleLoad(arguments.host_count, arguments.GetOrder()));
-  do {
+  while (true) {
     co_await session.scheduler.Sleep(std::chrono::seconds(arguments.interval_seconds));
     CO_ASSIGN_OR_RETURN(const ClientLoad load,
                         co_await sampler.SampleLoad(arguments.host_count, arguments.GetOrder()));
@@ -72,8 +72,8 @@ Task<Result<>> ShowClientLoad(Session& session, const TopArguments& arguments) {
     } else {
       PrintClientLoad(load);
     }
-  } while (repeats);
-  co_return {};
+    if (!repeats) co_return {};
+  }
 }
 
 Result<> RunTop(const TopArguments& arguments) {

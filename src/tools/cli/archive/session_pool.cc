@@ -47,6 +47,7 @@ class SessionPool::Thread {
   void RunLoop(const Config& config, NetworkOptions options, const Credentials& credentials,
                std::promise<void>& started) {
     CommandClient connection(config, std::move(options));
+    connection.session.read_cache.limits.capacity_bytes = uint64_t{32} << 20U;  // Only for readahead.
     WorkerPool workers(connection.loop, kFileWorkerCount);
     FileClient client{connection, connection.session, workers, credentials};
     TaskScope jobs;
