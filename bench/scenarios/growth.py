@@ -15,6 +15,7 @@ FILE_BYTES = 16 << 10
 FILES_PER_DIRECTORY = 50
 # Three copies and, for the files that move, three more until their release.
 DISK_BYTES_PER_FILE = 5 * FILE_BYTES
+DISK_BYTES_PER_SERVER = 128 * MIB
 MAX_IMBALANCE = 0.05
 MAX_MOVED_RATIO = 1.1
 
@@ -44,7 +45,7 @@ def visit_directories(scenario: Scenario, directory_count: int, visit: Callable[
 
 def get_data_bytes_by_set(scenario: Scenario) -> list[int]:
     """Returns the median of each set's three servers."""
-    report = parse_report(run_mendfs("status", "--config", scenario.cluster.config, "--json"))
+    report = parse_report(run_mendfs("status", "--config", scenario.cluster.config, "--json", check=False))
     return [sorted(server["data_bytes"] for server in report["servers"] if server["set"] == index)[1]
             for index in range(scenario.cluster.set_count)]
 
@@ -95,7 +96,7 @@ def run_scenario(scenario: Scenario) -> None:
     initial_set_count, set_count = scenario.choose((2, 3), (80, 100))
     directory_count = scenario.choose_amount(40, 2000)
     file_count = directory_count * FILES_PER_DIRECTORY
-    scenario.require_disk_space(file_count * DISK_BYTES_PER_FILE)
+    scenario.require_disk_space(file_count * DISK_BYTES_PER_FILE + 3 * set_count * DISK_BYTES_PER_SERVER)
     cluster = scenario.start_cluster(initial_set_count, scenario.choose(1, 4))
     visit_directories(scenario, directory_count, write_directory)
     scenario.wait_for_heal()
