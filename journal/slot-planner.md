@@ -42,4 +42,7 @@ No plan can split a slot, so a cluster with a few huge directories stays uneven 
 | The operator runs `rebalance resume` afterwards. | Data would not move by itself. |
 | The set is `joining`, and its servers plan once all three vote. | Kept. The other joining sets count as equally large until they start, so the first set does not take slots that it must pass on. |
 
+A joining server once stored a plan while its third member did not vote yet. That plan evened out the old sets, and the next one moved two of those slots again, which had to wait 5.5 minutes for the open files of a dead
+client. The test on the stores of release 0.2.2 hung in 2 of about 14 runs. A server now stores only a plan that activates its set.
+
 Each plan starts from where the slots are, not from the previous targets, and is skipped if those are still balanced.

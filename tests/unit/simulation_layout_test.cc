@@ -98,6 +98,30 @@ TEST_F(SimulatedLayoutTest, SetsThatStartInTurnGetTheirSharesByCapacity) {
   ExpectCorrectRun(scenario());
 }
 
+TEST_F(SimulatedLayoutTest, AJoiningSetWithASilentMemberStoresNoPlan) {
+  const auto scenario = [&]() -> Task<> {
+    for (size_t index = 7; index < 10; ++index) GetServer(index).Start();
+    // A plan without the new set would move slots from set 0 to set 1.
+    GetServer(0).GetOptions().store.capacity_bytes = SimulatedDiskOptions().capacity_bytes / 2;
+    GetServer(0).Crash(CrashType::kProcess);
+    GetServer(0).Start();
+    co_await Sleep(10s);
+    GetServer(9).Crash(CrashType::kProcess);
+    co_await AddJoiningSets();
+    co_await Sleep(10s);
+    EXPECT_THAT(co_await FetchTargetCounts(), testing::ElementsAre(8192, 8192, 0, 0));
+    GetServer(9).Start();
+    co_await Sleep(10s);
+    EXPECT_EQ((co_await FetchRebalanceStatus(session_)).value().sets[2].state, SetState::kActive);
+    EXPECT_TRUE(co_await ChangeLayout(session_, [](Layout& layout) -> Result<> {
+      layout.target_sets.clear();
+      layout.SetSetState(3, SetState::kRemoved);
+      return {};
+    }));
+  };
+  ExpectCorrectRun(scenario());
+}
+
 TEST_F(SimulatedLayoutTest, ASpareWithTheOriginalConfigurationServesAnAddedSet) {
   const auto scenario = [&]() -> Task<> {
     const FileId file_id = co_await Publish(client_, "frame");

@@ -14,7 +14,7 @@ namespace {
 // `assumes_capacities` the other joining sets count like the largest of those, so that sets which start in
 // turn cause no slot to move twice.
 Result<std::vector<uint64_t>> WeighSets(std::span<const std::optional<SetCapacity>> capacities,
-                                        bool assumes_capacities, Layout& layout) {
+                                        bool assumes_capacities, const Layout& previous, Layout& layout) {
   std::vector<uint64_t> weights(capacities.size());
   uint64_t assumed_bytes = 0;
   for (size_t set_index = 0; set_index < capacities.size(); ++set_index) {
@@ -26,7 +26,7 @@ Result<std::vector<uint64_t>> WeighSets(std::span<const std::optional<SetCapacit
     }
     if (!capacity || state >= SetState::kDraining) continue;
     weights[set_index] = capacity->total_bytes;
-    if (state != SetState::kJoining) continue;
+    if (previous.GetSetState(set_index) != SetState::kJoining) continue;
     assumed_bytes = std::max(assumed_bytes, capacity->total_bytes);
     layout.SetSetState(set_index, SetState::kActive);
   }
@@ -65,7 +65,7 @@ Result<> UpdateTargets(const ClusterMap& map, ClusterMeasurement measurement, La
   measurement.capacities.resize(map.GetSetCount());
   const std::optional<size_t> drained_index = FindNewDrain(map.GetLayout(), layout);
   ASSIGN_OR_RETURN(const std::vector<uint64_t> weights,
-                   WeighSets(measurement.capacities, !drained_index, layout));
+                   WeighSets(measurement.capacities, !drained_index, map.GetLayout(), layout));
   std::vector<uint16_t> targets(kSlotCount);
   for (Slot slot = 0; slot < kSlotCount; ++slot)
     targets[slot] = static_cast<uint16_t>(layout.GetTargetSet(map, slot));

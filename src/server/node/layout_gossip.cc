@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/layout/call_members.h"
 #include "client/layout/rebalance_plan.h"
 
 namespace mendfs {
@@ -95,6 +96,12 @@ Task<> LayoutGossip::ActivateOwnSet() {
   const auto is_joining = [&] {
     return cluster_.map.GetLayout().GetSetState(identity.GetSetIndex()) == SetState::kJoining;
   };
+  // Only a plan that includes the set is stored, and only one. Otherwise slots would move twice.
+  const auto activate_set = [&](Layout& layout) -> Result<> {
+    if (!is_joining()) return MakeError(EALREADY);
+    layout.SetSetState(identity.GetSetIndex(), SetState::kActive);
+    return {};
+  };
   std::string logged_cause;
   while (true) {
     while (!is_joining()) co_await cluster_.map_changed.Wait();
@@ -105,11 +112,11 @@ Task<> LayoutGossip::ActivateOwnSet() {
         std::ranges::count(std::span(states).first(identity.GetSetIndex()), SetState::kJoining) +
         static_cast<int64_t>(identity.GetReplicaIndex());
     co_await context_.scheduler.Sleep(cluster_.timing.survey_interval * (1 + 4 * position) / 4);
-    if (!is_joining() || !identity.IsVoting() || !identity.AreAllVoting()) continue;
-    // Another server's plan stays, or slots that have moved could get yet another target.
-    const Result<> result = co_await ChangeLayoutAndPlan(
-        context_.GetSession(), [&](Layout&) { return is_joining() ? Result<>() : MakeError(EALREADY); });
-    if (result || !is_joining()) continue;
+    if (!is_joining() || !identity.IsVoting()) continue;
+    // Only voters answer a ping. A plan may list the blobs of every set, so it does not serve as the check.
+    if (CountReplies(co_await CallMembers(context_.GetPeers(), PingRequest{})) < kReplicaCount) continue;
+    const Result<> result = co_await ChangeLayoutAndPlan(context_.GetSession(), activate_set);
+    if (result || !is_joining() || HasErrorCode(result, EAGAIN)) continue;
     if (const std::string cause = FormatError(result.error()); std::exchange(logged_cause, cause) != cause)
       spdlog::warn("set {} gets no slots yet: {}", identity.GetSetIndex(), cause);
     co_await context_.scheduler.Sleep(cluster_.timing.reachability_interval);
