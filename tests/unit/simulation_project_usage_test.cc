@@ -68,9 +68,10 @@ TEST_F(ProjectUsageTest, StaysRightThroughCrashesAndLostDisks) {
   const auto scenario = [&]() -> Task<> {
     const FileId project_id = co_await AddProject("/show");
     TaskGroup writers(client_.host);
-    for (int index = 0; index < 3; ++index)
+    for (int index = 0; index < 3; ++index) {
       writers.Spawn(
           ChangeFiles(cluster_.AddClient(fmt::format("writer{}", index)).GetSession(), project_id, 100ms));
+    }
     for (size_t step = 0; step < 12; ++step) {
       SimulatedServer& server = GetServer(step % cluster_.servers.size());
       server.Crash(step % 2 == 0 ? CrashType::kProcess : CrashType::kPowerLoss);

@@ -80,9 +80,10 @@ TEST_F(TrashTest, RestoresATreeWithItsOwnersAndTimes) {
     EXPECT_EQ(co_await GetSettledUsage(project_id), (UsageCounts{.trash_bytes = 11, .trash_file_count = 3}));
     const TrashSearch search = ExpectValue(co_await SearchTrash(session_, {}, {"/show"}));
     EXPECT_EQ(search.matches.size(), expected_tree.size());
-    for (const TrashItem& item : search.items)
+    for (const TrashItem& item : search.items) {
       EXPECT_EQ(std::pair(item.removal.user_id, item.removal.host_name),
                 std::pair(kAlice.user_id, std::string("client")));
+    }
     // Servers delete an orphan after 10 s.
     co_await Sleep(60s);
 
@@ -260,9 +261,10 @@ TEST_F(TrashTest, RacingPublishesAndUnlinksLoseNoVersion) {
   const auto scenario = [&]() -> Task<> {
     const Location location{co_await AddProject("/show", kWithReplacedFiles), "frame"};
     TaskGroup racers(client_.host);
-    for (int index = 0; index < 8; ++index)
+    for (int index = 0; index < 8; ++index) {
       racers.Spawn(
           race(cluster_.AddClient(fmt::format("racer{}", index)).GetSession(), location, index % 2 == 0));
+    }
     co_await racers.WaitForAll();
     std::multiset<FileId> kept_ids;
     if (const Result<Attributes> current = co_await StatPath("/show/frame"))

@@ -117,9 +117,10 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
   }
   const bool is_complete = first.is_complete;
   const FileId project_id = request.directory->project_id;
-  if (project_id != 0)
+  if (project_id != 0) {
     CO_RETURN_IF_ERROR(
         co_await ChargeQuota(session, {project_id, CountBytes(first.chunks), /*file_count=*/1}));
+  }
   // The wait precedes the announcement of the link, which servers would fence meanwhile.
   UpdateLimiter::Permit link_permit(session.update_limiter, request.entry_key);
   if (is_complete) {

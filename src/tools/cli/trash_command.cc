@@ -96,7 +96,8 @@ Task<Result<>> RunTrashList(FileClient& client, const TrashArguments& arguments)
   if (arguments.prints_json) {
     PrintTrashJson(search);
   } else if (search.matches.empty()) {
-    fmt::print(stderr, "The trash has nothing from this path that you may see.\n");
+    fmt::print(stderr,
+               "The trash has nothing from this path that you may see. Paths omit the mount point.\n");
   } else {
     PrintTrashTable(search);
   }
@@ -121,8 +122,10 @@ Task<Result<>> RunTrashRestore(FileClient& client, const TrashArguments& argumen
                         AddPath(*path, co_await ResolveRestoreDestination(client, *path)));
   }
   CO_ASSIGN_OR_RETURN(const TrashSearch search, co_await SearchArguments(client, arguments));
-  if (search.matches.empty())
-    co_return MakeError(ENOENT, "the trash has nothing from this path that you may see");
+  if (search.matches.empty()) {
+    co_return MakeError(ENOENT,
+                        "the trash has nothing from this path that you may see; paths omit the mount point");
+  }
   CO_ASSIGN_OR_RETURN(const RestoreCounts counts,
                       co_await RestoreTrash(client.session, client.credentials, search, std::move(options)));
   fmt::print("Restored {} files and {} directories.\n", counts.file_count, counts.directory_count);
