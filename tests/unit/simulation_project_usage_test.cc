@@ -25,7 +25,7 @@ class UsageRun : public ProjectRun {
   }
 
   // Publishes, replaces, truncates and removes files until `is_stopped_`. Faults may fail any of that.
-  Task<> ChangeFiles(Session& session, FileId directory_id, Duration interval) {
+  Task<> ChangeFiles(Session& session, FileId directory_id, Duration interval) const {
     while (!is_stopped_) {
       const uint64_t number = session.scheduler.DrawRandom();
       const Location location{directory_id, std::to_string(number % 40)};
