@@ -15,6 +15,8 @@ DRAINED_SET_INDEXES = (0, 3)
 REBALANCE_TIMEOUT_SECONDS = 1200
 MAX_SLOTS_BETWEEN_FAULTS = 1500
 MOVE_TIMEOUT_SECONDS = 10
+# The reports of a killed mount's open files, which delay a release, do not expire under continuous faults.
+MAX_RELEASING_FAULT_COUNT = 10
 
 
 class GrowthDriver(FaultDriver):
@@ -66,15 +68,19 @@ class GrowthDriver(FaultDriver):
     def _inject_faults_until_rebalanced(self, phase: str, empty_set_indexes: Sequence[int]) -> None:
         start_time = time.monotonic()
         moving_fault_count = 0
+        releasing_fault_count = 0
         command = [str(MENDFS_BINARY), "rebalance", "wait", "--config", str(self._cluster.config)]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as wait_process:
             try:
-                while wait_process.poll() is None:
+                while wait_process.poll() is None and releasing_fault_count < MAX_RELEASING_FAULT_COUNT:
                     if time.monotonic() > start_time + REBALANCE_TIMEOUT_SECONDS:
                         raise TimeoutError(f"the {phase} did not end: {self._cluster.get_rebalance_status()}")
                     with self._log_fault("server", f"slots move in the {phase}"):
                         moving_fault_count += self._wait_for_moves()
+                        releasing_fault_count += self._cluster.get_rebalance_status()["slots_to_move"] == 0
                     next(self._faults)()
+                with self._log_fault("server", f"slots are released in the {phase}"):
+                    wait_process.wait(start_time + REBALANCE_TIMEOUT_SECONDS - time.monotonic())
             finally:
                 wait_process.kill()
         self._verdict.require(wait_process.returncode == 0, "rebalance",

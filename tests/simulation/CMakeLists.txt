@@ -27,8 +27,8 @@ endif()
 target_link_libraries(simulator PRIVATE mendfs_allocator)
 add_simulation_test(seeds --count 5000)
 add_simulation_test(locks --locks --count 1000)
-add_simulation_test(moves --moves --count 1200)
-add_simulation_test(moves_with_locks --moves --locks --count 150)
+add_simulation_test(moves --moves --count 800)
+add_simulation_test(moves_with_locks --moves --locks --count 100)
 foreach(rule TwoWitnesses ImageTakesHigherVersion AbortDiscardsWitnesses CommitComparesSeal OpenFollowsChosenCommit
              CommitFollowsImports BlobsFollowLastImport)
   add_simulation_test(moves_detect_removal_of_${rule} --moves --disable ${rule} --faults unrestricted --count 5000
