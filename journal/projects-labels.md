@@ -41,3 +41,4 @@ Waiting 2 s on each level would have replaced the last rule, but takes minutes f
   relabels before its final check if the seed has faults.
 - `rmdir` must know whether it removes a project's root, and read the inode with a lease. A client that died then delayed the next change of that directory by 1 s instead of 160 ms, which
   `DelaysOtherChangesBrieflyIfTheClientDiesAtAnyStep` found. The read now takes no lease. It is one of two costs without projects; the other is the read after a slow or abandoned call.
+- A hard link compared the labels, and then asked whether a walk was running. One that ended in between gave `EXDEV` inside a project, in 1 of 300 seeds. The link now reads both labels again.

@@ -95,14 +95,14 @@ Task<Result<Attributes>> CreateHardLink(Session& session, const Credentials& cre
                       .directory = directory,
                       .refused_project_id = &file_project_id};
   CO_RETURN_IF_ERROR(co_await session.cluster.WaitForQuorum(request.entry_key));
+  const LabeledDirectory parent{location.directory_id, directory->project_id};
   Result<> result = co_await LinkFile(session, credentials, request);
   if (HasErrorCode(result, EXDEV)) {
-    CO_RETURN_IF_ERROR(co_await CheckLinkWithinProject(session, file_project_id, directory->project_id));
+    CO_RETURN_IF_ERROR(co_await CheckLinkWithinProject(session, file_id, file_project_id, parent));
     request.refused_project_id = nullptr;
     result = co_await LinkFile(session, credentials, request);
   }
   CO_RETURN_IF_ERROR(result);
-  const LabeledDirectory parent{location.directory_id, directory->project_id};
   CheckLabelIfSlow(session, start_time, parent, parent, {file_id, {}, attributes.mode & S_IFMT});
   // The link has committed, so a failure to read the new attributes must not fail the call.
   co_return (co_await GetAttributes(session, file_id)).value_or(attributes);

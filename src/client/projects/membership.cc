@@ -74,13 +74,19 @@ Task<Result<FileId>> CheckRenameWithinProject(Session& session, LabeledDirectory
   co_return project_id;
 }
 
-Task<Result<>> CheckLinkWithinProject(Session& session, FileId file_project_id, FileId directory_project_id) {
-  if (file_project_id == directory_project_id) co_return {};
-  for (const FileId project_id : {file_project_id, directory_project_id}) {
+Task<Result<>> CheckLinkWithinProject(Session& session, FileId file_id, FileId file_project_id,
+                                      LabeledDirectory directory) {
+  for (const FileId project_id : {file_project_id, directory.project_id}) {
     if (project_id == 0) continue;
     CO_ASSIGN_OR_RETURN(const CachedProject* const project, co_await LoadProject(session, project_id));
     if (project->settings.is_labeling || project->encoded_settings.empty()) co_return {};
   }
+  // A walk may have ended since the labels were read.
+  CO_ASSIGN_OR_RETURN(const FileId project_id,
+                      co_await FindEnclosingProject(session, directory.directory_id));
+  CO_ASSIGN_OR_RETURN(const InodePointer file, co_await ReadInode(session, file_id));
+  // No file is outside a project at the root.
+  if (file->project_id == project_id || (file->project_id == 0 && project_id == kRootId)) co_return {};
   co_return MakeError(EXDEV, "the new name is in another project than the file");
 }
 

@@ -23,8 +23,10 @@ void SetLabel(Session& session, Proposal& proposal, FileId project_id);
 // Returns the label of the renamed file at its destination. Fails with EXDEV if it would leave its project.
 Task<Result<FileId>> CheckRenameWithinProject(Session& session, LabeledDirectory source,
                                               LabeledDirectory destination, Link link);
-// Fails with EXDEV if a file with the first label may not have a name in a directory with the second.
-Task<Result<>> CheckLinkWithinProject(Session& session, FileId file_project_id, FileId directory_project_id);
+// For a file whose label `file_project_id` has differed from that of `directory`. Fails with EXDEV unless the
+// creation or removal of a project explains that.
+Task<Result<>> CheckLinkWithinProject(Session& session, FileId file_id, FileId file_project_id,
+                                      LabeledDirectory directory);
 
 // Follows the commit of a name for `link`, by a call that has read both directories after `start_time`. The
 // walk of a new project may have missed a slow call, whose file is therefore labeled in the background.
