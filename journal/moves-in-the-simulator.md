@@ -26,7 +26,7 @@ The final check scans all replicas itself instead of trusting `fsck` or `rebalan
 | seeds 1906, 12039 | While the destination of a committed move had no quorum, calls failed with EROFS after the operation timeout, although `outage_timeout` was longer. | A slot that stays closed counts as an outage. |
 | seed 20985 | **A server aborted.** It raised the destination's epoch to one that a learner had already reported. | The raise compares the membership's epoch. |
 | seed 11526 | A member that missed its replacement kept voting in a set that was then removed, and never became a spare. | It erases its store. |
-| seeds 49, 126, 192, 271 | `heal wait` never returned, and `fsck` failed, if a set was removed while they ran. | Both skip that set. |
+| seeds 49, 126, 192, 271, 60985 | `heal wait` never returned, and `fsck` failed or waited for half an hour, if a set was removed while they ran. | Both skip that set. |
 | the recovery at each step | A destination that was recovered from an older state kept `keeps_orphans` for ever, so the slot could not move again and its orphans stayed. | The recovery ends the grace period if the source has no open file. |
 | `run-growth` | `set remove` called a working set silent. A new process sends its first request in epoch 0, and did not repeat it. | It repeats the request. |
 | seeds 30041, 30183 and five more | In a new process, `rebalance status` described the layout of version 0 if the first fetch of the layout failed. | It waits for the newest layout that a reply has shown. |
@@ -42,5 +42,5 @@ A seed's schedule changes with the code, so these numbers no longer reproduce th
 - **Random seeds would catch most rules.** In 150 seeds each they caught 13 of the 33. Many of the others guard a step that an earlier one already covers: the mover waits for the leases before it asks a witness for them.
   The rest need two faults within one seal. Scripted tests remove them.
 - **Faults at the pace of `run` would meet moves.** 10,000 nearly empty slots move in under 10 s, so only 3 of 7 faults did. The next fault now follows a number of moved slots.
-- **A release takes seconds.** With killed mounts, `rebalance wait` had not returned after 6 minutes: 10 slots waited for the reports of dead clients to expire, on a quorum clock that the faults kept stopping. That is the design, and the small run kills no mount.
+- **A release takes seconds.** With killed mounts, 9 slots waited for the reports of dead clients to expire. They had not after 18 minutes of faults, which restarted all servers every few minutes, and did 5.5 minutes after the last fault. The faults now end ten after the last move, and the small run kills no mount.
 - **Balance is a count of slots.** The scenario first filled the cluster from 20 directories with a Zipf distribution, and one set was 30% off with equal counts. The planner now weighs bytes, and the scenario writes equal directories and judges bytes.

@@ -25,7 +25,7 @@ Task<Result<typename RequestType::Reply>> ReplicaCursor::AskReplica(RequestType 
     // Only the other members can report that a spare has replaced this one.
     for (const size_t index : GetPeerServerIndexes(replica_index_))
       set_.GetChannel(index).Probe(/*pings_healthy_replica=*/true);
-  } while (co_await retry.BackOff());
+  } while (!set_.GetCluster().map.IsSetRemoved(set_.GetIndex()) && co_await retry.BackOff());
   const Channel& channel = set_.GetChannel(replica_index_);
   co_return MakeError(EAGAIN, "cannot scan the server at {}: {}", channel.GetAddress(),
                       FormatError(channel.GetLastError()));
