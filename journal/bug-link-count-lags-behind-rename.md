@@ -45,6 +45,7 @@ The receipt survives, so that can be fixed.
 | **Chosen: it asks every set for those receipts before it votes.** | One new request, and no change of a read. The replica stays out while any set has no quorum. A counter of the rows, which survives a salvage, limits that to real losses. |
 
 A starting replica answers that request once its log is verified, so two sets that each have a dead disk and such a loss do not wait for each other. `server recover` ends the wait.
+The first version waited for sets without slots, and could miss a receipt whose slot moved; a review found both. It now asks the owners of slots, and again each one that has gained a slot meanwhile. No test covers that.
 An announcement could also be lost *before* its commit, which the receipts would then miss. So a client relies on an announcement only if its commit ends within one lease of it, and the replica reads the receipts a lease after its start.
 The test of that rule shows only that a late commit waits, and not the whole interleaving.
 

@@ -16,5 +16,7 @@ A blob that cannot grow is one write or one page, and is still erased whole.
 **Heal.** A copy asks for everything beyond the local prefix. If two replicas have gaps in turns, neither has such a range, and a wiped third one gets nothing.
 After a failed copy, heal therefore lists the ranges of each peer and takes those that it lacks (`kHealJoinsPartialBlobs`). `fsck` uses the same list to name the lost bytes.
 
+**The import** from a store that was set aside still dropped a damaged fragment and all later ones, which a review found. It now stores the intact chunks in any order, and that replaced its further passes.
+
 **Limits.** The audit wants the whole referenced prefix. After a real loss it goes on reporting the file, even if the lost range is overwritten, until the blob's other ranges are too.
 A read that spans ranges of two replicas gives EIO until heal has joined them.

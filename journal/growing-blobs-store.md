@@ -59,4 +59,4 @@ A transfer now has one more blob, and a further run starts at a blob that is dra
   A cluster test showed it, and was first changed to write backwards. [Gaps](gaps-in-blobs.md) fixed it.
 - Until the join, a read of a MiB is 128 reads on four threads, and one more copy.
 - Pieces of 32 KiB or more are joined only when their segment is sparse, so their row keeps up to 32 locations.
-- The import from a store that was set aside takes the cold segments first and the log in order. It keeps a segment with a fragment whose beginning it lacks, until a whole pass imports nothing.
+- The import from a store that was set aside takes the cold segments first and the log in order. A fragment whose beginning it lacks is stored behind a [gap](gaps-in-blobs.md).

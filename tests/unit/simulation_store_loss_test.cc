@@ -184,6 +184,42 @@ TEST_F(StoreLossTest, FragmentsOfLastCopiesAreImportedInAnyOrder) {
   RunScenario(ExpectImportOfLastCopies(WriteFramesInPieces(40), /*is_reversed=*/true));
 }
 
+TEST_F(StoreLossTest, IntactChunksOfADamagedLastCopyAreImported) {
+  const auto scenario = [&]() -> Task<> {
+    // The first write has three chunks, and the second one follows the damage.
+    const FileId file_id = (co_await PublishFrames("frame", 1, 0)).front();
+    co_await Sleep(1s);
+    const std::string content = std::string(kBlobChunkBytes, 'a') + std::string(kBlobChunkBytes, 'b') +
+                                std::string(2 * kBlobChunkBytes, 'c');
+    for (const auto& [offset, size] : {std::pair(0, 3), std::pair(3, 1)}) {
+      const Buffer piece = Buffer::Copy(content.substr(offset * kBlobChunkBytes, size * kBlobChunkBytes));
+      EXPECT_TRUE(co_await Write(session_, {}, file_id, offset * kBlobChunkBytes, piece, {}));
+    }
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      // The peers lose the whole blob, and find that out with their next read.
+      for (auto& [number, segment] : GetServer(index).disk.GetImage().segments) {
+        for (const char letter : std::string_view(index == 0 ? "b" : "abcc")) {
+          const size_t offset = segment.bytes.find(std::string(kBlobChunkBytes, letter));
+          if (offset != std::string::npos) segment.bytes.replace(offset + 4096, 8192, 8192, '\0');
+        }
+      }
+    }
+    GetServer(0).Crash(CrashType::kProcess);
+    for (size_t offset = 0; offset < content.size(); offset += kBlobChunkBytes)
+      EXPECT_FALSE(co_await Read(session_, file_id, offset, kBlobChunkBytes));
+    GetServer(0).disk.GetImage().superblock.reset();
+    GetServer(0).Start();
+    co_await Sleep(2min);
+    for (size_t offset = 0; offset < content.size(); offset += kBlobChunkBytes) {
+      const Result<Buffer> bytes = co_await Read(session_, file_id, offset, kBlobChunkBytes);
+      EXPECT_EQ(bytes && bytes->GetView() == content.substr(offset, kBlobChunkBytes), content[offset] != 'b');
+    }
+    EXPECT_TRUE(co_await SetAttributes(session_, {}, file_id, {.size = 0}));
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(StoreLossTest, LastCopiesAreImportedOnceRepairHasFilledTheDisk) {
   const auto scenario = [&]() -> Task<> {
     const std::vector<FileId> file_ids = co_await SetLastCopiesAsideOnASmallDisk();

@@ -130,16 +130,13 @@ class OldStores {
                            : store.GetSpaceLevel() != SpaceLevel::kExhausted;
   }
 
-  // Fails if it has skipped a segment for lack of space, a block that it cannot read, or a fragment whose
-  // blob may begin in a later segment.
+  // Fails if it has skipped a segment for lack of space, or a block that it cannot read.
   Task<Result<>> ImportSegments(bool has_all_records) {
     CO_ASSIGN_OR_RETURN(const std::vector<std::string> paths, co_await disk_.ListSetAsideSegments());
     spdlog::warn("a peer may lack blobs; searching the {} segments that were set aside", paths.size());
     if (has_all_records) may_release_space_ = false;
     Result<> result;
     size_t deleted_count = 0;
-    const uint64_t initial_imported_bytes = imported_bytes_;
-    bool has_kept_segment = false;
     for (const std::string& path : paths) {
       if (imported_paths_.contains(path) && !NeedsSpace(server_.GetStatus())) continue;
       Result<std::string> segment = co_await disk_.ReadSetAsideSegment(path, /*skips_damage=*/false);
@@ -151,14 +148,8 @@ class OldStores {
         segment = co_await disk_.ReadSetAsideSegment(path, /*skips_damage=*/true);
         if (!segment) continue;
       }
-      has_detached_fragments_ = false;
       if (!co_await ImportSegment(*segment, has_all_records)) {
         if (result) result = MakeError(ENOSPC);
-        continue;
-      }
-      if (has_detached_fragments_ && keeps_detached_fragments_) {
-        CountBranch("imported segment kept for a further pass");
-        has_kept_segment = true;
         continue;
       }
       if (!is_whole || !has_all_records) continue;
@@ -170,13 +161,7 @@ class OldStores {
       ++deleted_count;
     }
     has_segments_ = deleted_count < paths.size();
-    if (!result || !has_kept_segment) co_return result;
-    // After a pass without progress, no segment has the earlier bytes of those fragments.
-    const bool has_progress = imported_bytes_ != initial_imported_bytes;
-    if (!has_progress && !has_all_records) co_return result;
-    keeps_detached_fragments_ = has_progress;
-    may_release_space_ = true;
-    co_return MakeError(EAGAIN);
+    co_return result;
   }
 
   // Returns true once each blob of `segment` that a file needs is durable, and false without space for one.
@@ -201,16 +186,20 @@ class OldStores {
                   [&](const StoredFragment& fragment) { return !make_listed_blob(fragment).IsValid(); });
     std::vector<ListedBlob> listed_blobs(candidates.size());
     std::ranges::transform(candidates, listed_blobs.begin(), make_listed_blob);
+    // The store takes the fragments in any order, also if the earlier ones are destroyed.
+    for (ListedBlob& blob : listed_blobs) blob.offset = 0;
     WindowInstaller installer = server_.MakeWindowInstaller();
     for (const uint32_t index : co_await installer.SelectBlobs(listed_blobs, /*filter=*/{})) {
-      std::optional<BlobBytes> bytes = ExtractFragment(segment, candidates[index]);
-      if (!bytes) continue;
-      if (!HasSpaceForImport(has_all_records)) co_return false;
-      CountBranch("blob imported from a store that was set aside");
-      // Each blob counts against the space before the next check, because a step can exceed a small reserve.
-      imported_bytes_ += co_await installer.StoreBlobs({&index, 1}, std::vector(1, *bytes));
+      const StoredFragment& fragment = candidates[index];
+      for (const BlobBytes& bytes : ExtractIntactRanges(segment, fragment)) {
+        if (bytes.GetSize() < fragment.location.size && !GetBlobId(fragment.key).IsGrowable()) break;
+        if (!HasSpaceForImport(has_all_records)) co_return false;
+        CountBranch("blob imported from a store that was set aside");
+        // Each blob counts against the space before the next check, because a step can exceed a small
+        // reserve.
+        co_await installer.StoreBlobs({&index, 1}, std::vector(1, bytes));
+      }
     }
-    has_detached_fragments_ |= installer.GetDetachedBytes() > 0;
     co_await server_.GetStore().WaitUntilDurable(server_.GetStore().GetPosition());
     co_return true;
   }
@@ -221,10 +210,6 @@ class OldStores {
   Server& server_;
   ClusterClient cluster_;
   std::set<std::string> imported_paths_;  // Of the segments that a pass with all records has read whole.
-  uint64_t imported_bytes_ = 0;
-  // The current segment has a needed fragment whose earlier bytes the store lacks.
-  bool has_detached_fragments_ = false;
-  bool keeps_detached_fragments_ = true;
   bool has_segments_ = true;
   bool are_blobs_redundant_ = false;
   bool may_release_space_ = true;  // False after a pass with all records that has deleted no segment.

@@ -63,7 +63,9 @@ Task<Result<>> DamageHandler::DiscardFragment(const StoredFragment& fragment) {
 
 Task<Result<std::vector<BlobBytes>>> DamageHandler::ReadIntactRanges(StoredFragment fragment) {
   auto read = [&volume = core_.volume, superblock = core_.superblock, fragment = std::move(fragment)] {
-    return ReadIntactChunks(volume, superblock, fragment);
+    SegmentReader reader(volume, superblock, fragment.location.segment);
+    return ReadIntactChunks(fragment,
+                            [&](const StoredFragment& chunk) { return reader.ReadFragment(chunk); });
   };
   co_return co_await core_.volume.RunJob(WorkQueue::kRepair, std::move(read));
 }

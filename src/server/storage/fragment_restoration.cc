@@ -98,9 +98,8 @@ Result<BlobBytes> RestoreFragment(Volume& volume, const Superblock& superblock,
   return bytes;
 }
 
-Result<std::vector<BlobBytes>> ReadIntactChunks(Volume& volume, const Superblock& superblock,
-                                                const StoredFragment& fragment) {
-  SegmentReader reader(volume, superblock, fragment.location.segment);
+Result<std::vector<BlobBytes>> ReadIntactChunks(
+    const StoredFragment& fragment, absl::FunctionRef<Result<BlobBytes>(const StoredFragment&)> read_chunk) {
   std::vector<BlobBytes> runs;
   std::vector<BlobBytes> chunks;
   const auto end_run = [&] {
@@ -109,7 +108,7 @@ Result<std::vector<BlobBytes>> ReadIntactChunks(Volume& volume, const Superblock
   for (StoredFragment chunk = fragment; chunk.blob_offset < fragment.GetBlobEnd();) {
     chunk.location.size = std::min<uint32_t>(kBlobChunkBytes - chunk.blob_offset % kBlobChunkBytes,
                                              fragment.GetBlobEnd() - chunk.blob_offset);
-    if (Result<BlobBytes> bytes = reader.ReadFragment(chunk)) {
+    if (Result<BlobBytes> bytes = read_chunk(chunk)) {
       chunks.push_back(std::move(*bytes));
     } else if (IsDamage(bytes.error())) {
       end_run();

@@ -2,6 +2,10 @@
 // journal/destroyed-copies.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
 #include "server/storage/segment_reader.h"
 
 namespace mendfs {
@@ -11,8 +15,8 @@ namespace mendfs {
 Result<BlobBytes> RestoreFragment(Volume& volume, const Superblock& superblock,
                                   const StoredFragment& fragment);
 
-// Blocks. Returns each run of adjacent chunks of the fragment whose checksums are right.
-Result<std::vector<BlobBytes>> ReadIntactChunks(Volume& volume, const Superblock& superblock,
-                                                const StoredFragment& fragment);
+// Returns each run of adjacent chunks of the fragment in which `read_chunk` finds no damage.
+Result<std::vector<BlobBytes>> ReadIntactChunks(
+    const StoredFragment& fragment, absl::FunctionRef<Result<BlobBytes>(const StoredFragment&)> read_chunk);
 
 }  // namespace mendfs

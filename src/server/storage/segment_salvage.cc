@@ -1,5 +1,7 @@
 #include "server/storage/segment_salvage.h"
 
+#include "server/storage/fragment_restoration.h"
+
 namespace mendfs {
 
 std::vector<StoredFragment> ListUnverifiedFragments(std::string_view segment, uint64_t& offset) {
@@ -20,11 +22,13 @@ std::vector<StoredFragment> ListUnverifiedFragments(std::string_view segment, ui
   return fragments;
 }
 
-std::optional<BlobBytes> ExtractFragment(std::string_view segment, const StoredFragment& fragment) {
-  const uint64_t size = fragment.GetStoredSize();
-  if (fragment.location.offset + size > segment.size()) return std::nullopt;
-  Result<BlobBytes> bytes = DecodeFragment(fragment, segment.substr(fragment.location.offset, size));
-  return bytes ? std::optional(std::move(*bytes)) : std::nullopt;
+std::vector<BlobBytes> ExtractIntactRanges(std::string_view segment, const StoredFragment& fragment) {
+  const auto decode = [segment](const StoredFragment& part) -> Result<BlobBytes> {
+    if (part.GetStoredEnd() > segment.size()) return MakeError(EUCLEAN);
+    return DecodeFragment(part, segment.substr(part.location.offset, part.GetStoredSize()));
+  };
+  if (Result<BlobBytes> bytes = decode(fragment)) return {std::move(*bytes)};
+  return ReadIntactChunks(fragment, decode).value_or(std::vector<BlobBytes>());
 }
 
 }  // namespace mendfs

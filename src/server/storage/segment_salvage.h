@@ -1,7 +1,6 @@
 // Finds the blobs in a segment of a store whose superblock and index may be unusable.
 #pragma once
 
-#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -12,7 +11,8 @@ namespace mendfs {
 // Lists the blobs of the batch at `offset`, and advances that to the next batch. Without the store id it
 // cannot verify the batch, so any entry may be wrong.
 std::vector<StoredFragment> ListUnverifiedFragments(std::string_view segment, uint64_t& offset);
-// Returns nothing unless the checksums prove that `segment` holds the bytes of this key at this location.
-std::optional<BlobBytes> ExtractFragment(std::string_view segment, const StoredFragment& fragment);
+// Returns the ranges of the fragment for which the checksums prove that `segment` holds the bytes of this key
+// at this location.
+std::vector<BlobBytes> ExtractIntactRanges(std::string_view segment, const StoredFragment& fragment);
 
 }  // namespace mendfs

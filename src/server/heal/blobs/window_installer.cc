@@ -82,17 +82,18 @@ Task<uint64_t> WindowInstaller::StoreBlobs(std::span<const uint32_t> indexes, st
       checked_file = nullptr;
     }
     const BlobPrefix& prefix = blobs_[indexes[rank]].prefix;
-    // A read may have discarded the earlier bytes, or they were damaged.
-    if (!replica_.store.CanAppendBlob(prefix.key, blobs[rank])) {
-      detached_bytes_ += blobs[rank].GetSize();
-      continue;
-    }
     File& file = files_[file_indexes_[indexes[rank]]];
     if (&file != checked_file) {
       // Only its pages tell whether such a file references the blob.
       const bool may_be_garbage = file.has_pages && IsEnabled(SafetyRule::kStreamedGarbageIsFreed);
       if (!copier_.AdmitBlobs(file.key, may_be_garbage ? Version() : file.version)) continue;
       checked_file = &file;
+    }
+    // The earlier bytes may be damaged, or come later.
+    if (!replica_.store.CanAppendBlob(prefix.key, blobs[rank])) {
+      detached_bytes_ += blobs[rank].GetSize();
+      replica_.store.FillBlob(prefix.key, blobs[rank]);
+      continue;
     }
     const BlobId id = prefix.GetId();
     if (file.has_pages && std::ranges::binary_search(file.sorted_ids, id))

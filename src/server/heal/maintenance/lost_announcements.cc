@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/test_hooks.h"
 #include "rpc/call.h"
+#include "rpc/map_refresher.h"
 #include "server/heal/table_cursor.h"
 #include "server/replica/deferred_keys.h"
 
@@ -40,6 +43,26 @@ Task<bool> CopyFromQuorum(HealContext& context, ReplicaSet& set) {
   co_return copy_count == kQuorumSize;
 }
 
+// Returns the first set that does not answer. A receipt can move to a set that has answered earlier, so the
+// sets that have gained a slot meanwhile are asked again.
+Task<std::optional<size_t>> CopyFromAllSets(HealContext& context) {
+  ClusterClient& cluster = context.GetSession().cluster;
+  std::vector<MoveId> move_ids(kSlotCount);
+  std::set<size_t> set_indexes;
+  for (bool is_first_pass = true; is_first_pass || !set_indexes.empty(); is_first_pass = false) {
+    for (const size_t set_index : std::exchange(set_indexes, {})) {
+      if (!co_await CopyFromQuorum(context, cluster.GetSet(set_index))) co_return set_index;
+    }
+    co_await cluster.GetMapRefresher().FetchNow();
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      const SlotLocation location = cluster.GetSlotMap().GetLocation(slot);
+      if (std::exchange(move_ids[slot], location.move_id) != location.move_id || is_first_pass)
+        set_indexes.insert(location.set_index);
+    }
+  }
+  co_return std::nullopt;
+}
+
 }  // namespace
 
 Task<> RestoreLostAnnouncements(HealContext& context) {
@@ -48,19 +71,16 @@ Task<> RestoreLostAnnouncements(HealContext& context) {
   if (!replica.announced_unlinks.HasLostRows() || !IsEnabled(SafetyRule::kLostAnnouncementsAreRestored))
     co_return;
   CountBranch("lost announcements are derived from the receipts");
-  for (size_t set_index = 0; set_index < context.GetSession().cluster.GetSetCount(); ++set_index) {
-    for (bool is_first_attempt = true; !HasAcceptedLoss(replica); is_first_attempt = false) {
-      ClusterClient& cluster = context.GetSession().cluster;
-      if (cluster.map.IsSetRemoved(set_index) || co_await CopyFromQuorum(context, cluster.GetSet(set_index)))
-        break;
-      if (is_first_attempt) {
-        spdlog::warn(
-            "the damaged index has lost recent unlinks; this server does not vote until two servers "
-            "of set {} have reported theirs",
-            set_index);
-      }
-      co_await context.scheduler.Sleep(replica.timing.digest_interval);
+  for (bool is_first_attempt = true; !HasAcceptedLoss(replica); is_first_attempt = false) {
+    const std::optional<size_t> silent_set_index = co_await CopyFromAllSets(context);
+    if (!silent_set_index) break;
+    if (is_first_attempt) {
+      spdlog::warn(
+          "the damaged index has lost recent unlinks; this server does not vote until two servers "
+          "of set {} have reported theirs",
+          *silent_set_index);
     }
+    co_await context.scheduler.Sleep(replica.timing.digest_interval);
   }
   replica.announced_unlinks.MarkComplete();
 }
