@@ -56,7 +56,9 @@ class Copier:
         return parse_counts(run_command(*self.command))
 
     def copy_as_user(self):
-        self.command[0] = shutil.copy(MENDFS_BINARY, self.cluster.directory.parent)
+        # The kernel may refuse to overwrite an executable for a moment after its process has exited.
+        if self.command[0] == MENDFS_BINARY:
+            self.command[0] = shutil.copy(MENDFS_BINARY, self.cluster.directory.parent)
         os.chown(self.cluster.directory / "client.key", USER_ID, USER_ID)
         self.cluster.directory.chmod(0o755)
         return run_command("setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--groups=3000",

@@ -26,7 +26,7 @@ void CheckFrames(std::string_view input) {
   }
 }
 
-void CheckConfig(std::string_view input) {
+void CheckConfigText(std::string_view input) {
   static const int kDescriptor = memfd_create("cluster.toml", 0);
   MENDFS_CHECK(ftruncate(kDescriptor, 0) == 0);
   MENDFS_CHECK(pwrite(kDescriptor, input.data(), input.size(), 0) == std::ssize(input));
@@ -53,7 +53,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size == 0) return 0;
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   mendfs::CheckFrames(input);
-  mendfs::CheckConfig(input);
+  mendfs::CheckConfigText(input);
   mendfs::CheckEscaping(input.substr(0, mendfs::kMaxNameBytes));
   std::ignore = mendfs::ParseAddress(input);
   return 0;

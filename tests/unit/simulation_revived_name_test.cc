@@ -22,7 +22,7 @@ class RevivedNameTest : public testing::Test, public DirectedRun {
   void Run(Task<> scenario) { EXPECT_TRUE(simulation_.Run(std::move(scenario), 1h)); }
 
   // Returns a location in the root whose entry belongs to the set.
-  Location ChooseLocation(const std::string& prefix, size_t set_index) {
+  Location ChooseLocation(const std::string& prefix, size_t set_index) const {
     for (int number = 0;; ++number) {
       Location location{kRootId, prefix + std::to_string(number)};
       if (session_.cluster.map.GetInitialSetIndex(GetSlot(MakeEntryKey(kRootId, location.name))) == set_index)

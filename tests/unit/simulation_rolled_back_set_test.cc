@@ -89,7 +89,7 @@ class RolledBackSetTest : public testing::Test, public DirectedRun {
   }
 
   // Returns a name whose entry belongs to the set.
-  std::string ChooseName(const std::string& prefix, size_t set_index, FileId directory_id = kRootId) {
+  std::string ChooseName(const std::string& prefix, size_t set_index, FileId directory_id = kRootId) const {
     for (int number = 0;; ++number) {
       std::string name = prefix + std::to_string(number);
       if (session_.cluster.map.GetInitialSetIndex(GetSlot(MakeEntryKey(directory_id, name))) == set_index)

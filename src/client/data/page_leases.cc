@@ -108,9 +108,10 @@ Task<PageLeases::LeasePointer> PageLeases::JoinLease(FileId file_id) {
     if (!lease->is_ending || (lease->delay_count > 0 && !lease->is_invalidating)) co_return lease;
     co_await lease->changed.Wait();
   }
-  const LeasePointer lease(new Lease{file_id, GetSet(file_id), Signal(scheduler_)});
+  ReplicaSet& set = GetSet(file_id);
+  const LeasePointer lease(new Lease{file_id, set, Signal(scheduler_)});
   leases_[file_id] = lease;
-  const size_t set_index = lease->set.GetIndex();
+  const size_t set_index = set.GetIndex();
   const bool is_renewing = file_ids_by_set_.contains(set_index);
   file_ids_by_set_[set_index].insert(file_id);
   const TraceId trace_id = scheduler_.GetTraceId();
