@@ -166,12 +166,15 @@ Task<bool> ReadAvailableShards(Session& session, FileId directory_id) {
 Task<bool> ReadAvailableShards(Session& session, FileId directory_id, std::vector<Key> guard_keys) {
   const TimePoint start_time = session.scheduler.GetTime();
   const DirectorySummary known = GetKnownSummary(session, directory_id);
+  const std::vector<ShardStamp> cached_stamps = session.shard_cache.ListStamps(directory_id);
   std::map<size_t, std::vector<Key>> keys_by_set;
   for (const Key& key : guard_keys) keys_by_set[session.cluster.GetSetIndexOfKey(key)].push_back(key);
   TaskGroup reads(session.scheduler);
   for (const auto& [set_index, keys] : keys_by_set)
     reads.Spawn(ReadShardsOfSet(session, session.cluster.GetSet(set_index), keys, known));
   const bool is_complete = (co_await reads.Join()).has_value();
+  // The reads skip the stamps in `known`, and the cache may have evicted the directory since `start_time`.
+  for (const ShardStamp& stamp : cached_stamps) session.shard_cache.RecordStamp(directory_id, stamp);
   for (const Key& key : guard_keys) session.shard_cache.RecordReadTime(key, start_time);
   co_return is_complete;
 }
