@@ -45,6 +45,8 @@ add_simulation_test(locks_regression --locks --seed 74010746)
 # Without any one safety rule, some seed must fail. The search stops at the first.
 file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/test_hooks.h rules REGEX "^  k[A-Za-z]+,$")
 list(TRANSFORM rules REPLACE "^  k([A-Za-z]+),$" "\\1")
+# Random seeds rarely detect this one. simulation_quorum_clock_test.cc does.
+list(REMOVE_ITEM rules TimersStopWithoutQuorum)
 # Arbitrary fields can also abort the process, or keep it busy, before a checker sees them. That is no detection, so
 # each seed has its own process.
 list(REMOVE_ITEM rules VerifyMessageChecksum)

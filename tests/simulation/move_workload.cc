@@ -162,6 +162,7 @@ Task<> MoveWorkload::DrainSet(size_t set_index) {
   Session& session = administrator_.GetSession();
   simulation_.Trace("DRAIN set {}", set_index);
   const auto drain = [&](Layout& layout) -> Result<> {
+    MENDFS_CHECK(set_index > 0);
     const ClusterMap& map = session.cluster.map;
     layout.SetSetState(set_index, SetState::kDraining);
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
