@@ -21,7 +21,7 @@ No byte was wrong. 28,170 of the 200,000 names were absent or had kept their tem
 
 | change | reason |
 |---|---|
-| While the other two servers answer, a silent one gets one attempt instead of four a second. | No call waits for it. Once another is silent for 125 ms, the attempts resume at once. |
+| While the other two servers answer, a silent one gets one attempt instead of four a second. | No call waits for it. Once another is silent for the hedge delay, or at most 125 ms, the attempts resume at once. |
 | After a timeout, the next connection waits for up to as long as the server has been silent, at most 0.2 s for each further set. | The kernel repeats a SYN six times in 10 s, so even one attempt at a time is 5,700 packets a second at a machine with two servers. The set count stands in for the number of clients, which a client does not know. |
 | An old attempt that advances postpones the next one. | It proves a queue. This is the only change that helps a server which its set needs. |
 | A replaced connection starts no ping of all 240 servers if the set's other two have answered meanwhile. | 4,000 clients sent 960,000 pings for one slow machine. |
@@ -48,6 +48,21 @@ An idle mount on 80 local sets used 7.6, 12.3 and 12.2 ms of CPU time a second, 
 
 **Tests.** `SilentHostGetsFewNewConnectionsUntilItsSetNeedsIt`, `TimeoutsDelayTheNextConnectionUntilTheSetNeedsIt` and `ServerThatAnswersOtherRequestsGetsNoSmallProbe`. The simulator charges nothing for a SYN, so they count attempts (81 and 59 before, at most 7 and 5 now)
 and show no storm. The third and fourth changes have no test of their own.
+
+## A regression: heal and the next fault
+
+The first version failed `latency.racers.power_cut` and `latency.backlog.partition`, with sets that were not healed after 6 and 10 s. It had two errors. It also throttled the heal connections between peers, although heal needs
+exactly the silent server. And a client that had not yet returned to one server waited for 125 ms of another's silence before it tried. Heal connections are now exempt, and the limit is the hedge delay, which grows under overload.
+
+| `racers power_cut`, seeds 1 to 3 | slowest call, ms (limit 200) | healed in, s |
+|---|---|---|
+| no throttling | 52, 54, 58 | 2.5 |
+| all connections of servers and of `status` exempt | 262, 208, 148 | 2.3 to 2.5 |
+| heal connections exempt; attempts after 3 hedge delays | 168, 95, 209 | 2.3 to 3.3 |
+| the same after 2 | 176, 148, 168 | 2.0 to 2.5 |
+| **the same after 1** | 53, 51, 118 | 2.0 to 2.5 |
+
+The lower limit allows more attempts while a second server of the set pauses briefly. The main job at full size was not run with it.
 
 ## Cost, and what remains
 

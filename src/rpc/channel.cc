@@ -153,8 +153,8 @@ bool Channel::Transmit(const Fragments& request) {
   if (connection_ == nullptr) {
     const TimePoint now = scheduler_.GetTime();
     // The longer delay after a timeout ends once the set needs this server.
-    if (now < next_connect_time_ && (next_connect_time_ - now <= GetTiming().GetMaxConnectBackoff() ||
-                                     AreOtherReplicasAnswering(set_, *this)))
+    if (now < next_connect_time_ &&
+        (next_connect_time_ - now <= GetTiming().GetMaxConnectBackoff() || CanDeferConnection(set_, *this)))
       return false;
     connection_ = OpenConnection(*this);
     AnnounceConnection();

@@ -46,7 +46,7 @@ void Reconnector::Check(const Connection& connection, Duration silence) {
                                    (backoff_factor == 1 || !progress.awaits_acknowledgment);
   if (may_have_lost_reply) RecordSilentConnection();
   if (!may_have_lost_reply && (!progress.awaits_acknowledgment || has_progress)) return;
-  if (may_have_lost_reply || !AreOtherReplicasAnswering(channel_.set_, channel_)) {
+  if (may_have_lost_reply || !CanDeferConnection(channel_.set_, channel_)) {
     StartAttempt();
     return;
   }
