@@ -43,6 +43,9 @@ With warm caches, the stages before them took 876 s in one run, in which the opt
 The longest chain is the profile's training, the link with LTO and the busy cluster tests. At load averages above 140, `test_connections_that_a_firewall_forgot_are_replaced` exceeded its limit of 1 s in two runs, by 2 and 58 ms. The busy tests therefore now run by themselves, which adds about 10 minutes.
 Even a changed comment in a central header invalidates nearly every result of clang-tidy, whose cache hashes file contents.
 
+Alone, `RepairLeavesAUsableTree` still exceeded its 1,200 s under AddressSanitizer, so its 100 seeds are now ten tests. Each phase now runs even after a failure, so that one run shows all failures.
+The search for `TimersStopWithoutQuorum` grew to 569 s, and a script replaced it. The static analyzer needs over 9 CPU-minutes for `rpc_golden_message_test.cc`.
+
 With `pytest -v`, xdist 3.1 can start a worker outside the main thread. Python 3.11.2 then ends each of its forked `multiprocessing` children with status 1, which looks like a failure of the product.
 
 ## The rebuild after a change of `messages.h`
