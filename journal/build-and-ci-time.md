@@ -46,6 +46,8 @@ Even a changed comment in a central header invalidates nearly every result of cl
 Alone, `RepairLeavesAUsableTree` still exceeded its 1,200 s under AddressSanitizer, so its 100 seeds are now ten tests. Each phase now runs even after a failure, so that one run shows all failures.
 The search for `TimersStopWithoutQuorum` grew to 569 s, and a script replaced it. The static analyzer needs over 9 CPU-minutes for `rpc_golden_message_test.cc`.
 
+Seed 2904 then met the known issue of a damaged undecided write, and waited for `server recover-keys` until the time limit. The simulator now has that operator.
+
 With `pytest -v`, xdist 3.1 can start a worker outside the main thread. Python 3.11.2 then ends each of its forked `multiprocessing` children with status 1, which looks like a failure of the product.
 
 ## The rebuild after a change of `messages.h`

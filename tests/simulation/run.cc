@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "client/projects/settings.h"
+#include "server/replica/lost_keys.h"
 #include "simulation/fault_injector.h"
 #include "simulation/faulty_client.h"
 #include "simulation/final_check.h"
@@ -18,12 +20,23 @@ namespace mendfs {
 namespace {
 
 constexpr Duration kTimeLimit = 100s;
+// The cluster has had 10 s without a new fault by then.
+constexpr Duration kOperatorTime = kMaxInjectionTime + 10s;
+constexpr std::string_view kBlockedFileBranch = "undecided version of a peer marked as lost";
 
 SimulatedClusterOptions MakeClusterOptions(SimulatedClusterOptions cluster, const RunOptions& options) {
   if (!options.finalizes_upgrade) return cluster;
   cluster.initial_feature_level = 0;
   cluster.max_feature_level = std::max<FeatureLevel>(cluster.max_feature_level, 1);
   return cluster;
+}
+
+// REQUIRES: the server is stopped.
+Task<> AcceptLostKeys(SimulatedServer& server) {
+  const auto store = co_await OpenStore(server.host, server.disk, server.GetOptions().store, {});
+  MENDFS_CHECK(store.has_value());
+  LostKeys(**store).AcceptLoss();
+  co_await (*store)->SealLog();
 }
 
 class Run final : public TestHooks {
@@ -70,6 +83,7 @@ class Run final : public TestHooks {
     fault_trigger_.NotifyAll();
     if (moves_) moves_->ObserveBranch(name);
     if (name == kTakeoverBranch) takeover_.NotifyAll();
+    if (name == kBlockedFileBranch) blocked_hosts_.insert(simulation_.GetRunningHost());
     if (name == kAbandonedStampBranch)
       restamp_index_ = std::min(restamp_index_, recorder_.GetNextEventIndex());
   }
@@ -145,7 +159,22 @@ class Run final : public TestHooks {
     }
   }
 
+  // Acts like `server recover-keys` for KnownIssueDamagedUndecidedWriteDoesNotBlockItsFile. No checker
+  // excuses it, so the run fails if that undoes an acknowledged write.
+  Task<> RecoverBlockedFiles() {
+    co_await administrator_.host.Sleep(kOperatorTime);
+    for (SimulatedServer& server : cluster_.servers) {
+      if (!blocked_hosts_.contains(&server.host) || !server.IsRunning()) continue;
+      CountBranch("operator recovers a blocked file");
+      co_await server.ShutDown();
+      co_await AcceptLostKeys(server);
+      server.Start();
+    }
+  }
+
   Task<> RunPhases(Result<>& verdict) {
+    TaskScope recovery;
+    recovery.Spawn(RecoverBlockedFiles());
     Workload workload(simulation_, cluster_, scenario_, recorder_, fault_trigger_);
     FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder_.GetHistory(),
                            fault_trigger_, takeover_, moves_ ? &*moves_ : nullptr);
@@ -202,6 +231,7 @@ class Run final : public TestHooks {
   Recorder recorder_;
   std::optional<MoveWorkload> moves_;
   EventCounts event_counts_;
+  std::set<const SimulatedHost*> blocked_hosts_;  // Those that have taken kBlockedFileBranch.
   MembershipObserver memberships_;
   Result<> redundancy_;
   Result<> validation_;
