@@ -3,7 +3,7 @@
 **Problem.** A replica voted after the check of either peer. If its disk had lost a write that it had acknowledged, the other holder was down, and the third replica had missed the write,
 two replicas served the older value. Three expected-failure tests showed it: after a power cut, after a rollback to the image of a shutdown, and in a container with an emptied `/dev/shm`.
 
-bug-lost-writes-beside-lagging-peer.md proved that the harmful run equals a harmless one, and concluded that both must vote. The other conclusion is that both must wait. The second copy exists, on the silent peer.
+bugs/lost-writes-beside-lagging-peer.md proved that the harmful run equals a harmless one, and concluded that both must vote. The other conclusion is that both must wait. The second copy exists, on the silent peer.
 
 ## The rule
 

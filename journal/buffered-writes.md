@@ -4,7 +4,7 @@
 
 **Problem.** A frame of 3,000 pieces took 628 ms of the mount's CPU at c68881f, and 138 ms at 857a52e.
 
-**Cause.** A WRITE request omits `RWF_APPEND`, so each write at the cached size has its system call read from `/proc` (`bug-append-flag-overwrites.md`). That is every piece of a frame.
+**Cause.** A WRITE request omits `RWF_APPEND`, so each write at the cached size has its system call read from `/proc` (`bugs/append-flag-overwrites.md`). That is every piece of a frame.
 The read ran in another thread, which cost two wake-ups, and a sleep whenever the caller was not asleep yet. The plan's guess, a flush by `getattr` between the pieces, was wrong: there is no such request.
 
 | option | result |

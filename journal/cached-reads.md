@@ -21,7 +21,7 @@ A READ for an outdated node thus belongs to a running read, a page fault or `sen
 | rule | without it |
 |---|---|
 | Each reply for a pinned node has the pinned size. | A `chmod` after a truncation would cut a running read, or pad it with zeros. |
-| The recall asks the replicas to [keep the overwritten blobs](bug-overwrites-starve-reader.md). | They are freed at the commit, and the running read would be short. |
+| The recall asks the replicas to [keep the overwritten blobs](bugs/overwrites-starve-reader.md). | They are freed at the commit, and the running read would be short. |
 | Without that request, no earlier page is served. | A read that had passed the check before a change, but found no page, met no recall. It got some earlier pages before they were freed. An independent model-run test saw 2 short reads in 1,600 races on an overloaded machine. |
 | An open for writing, or a truncation, first outdates the mount's pinned nodes, and gets another node. | Own changes recall no page, and the kernel drops or cuts the pages of the node that it writes. |
 | Bytes count as equal if the content version or the change time is. | A merge or a repack would end the descriptors of a frame that has just been published. |

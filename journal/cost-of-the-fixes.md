@@ -12,7 +12,7 @@ None of the 90 measurements had an error or a wrong answer.
 
 `cluster up` writes `encryption = false`, so each cluster was created, stopped, given its setting and started again.
 `8e6d415` ran without encryption, its default. All clients used leases, because the servers had loopback addresses.
-The cost of [a guest without leases](bug-paused-guest-default.md) is therefore not measured.
+The cost of [a guest without leases](bugs/paused-guest-default.md) is therefore not measured.
 
 The rates of the three runs, in order:
 
@@ -59,7 +59,7 @@ Median CPU time of the servers and of the clients for each frame, call or file, 
 - **The host was noisy.** The virtual processors waited for it for 3 to 34% of their CPU time, and one build's rate varied by up to a factor of 4.3.
   Encrypted medians above unencrypted ones are that noise. The cost for parallel small frames, `stat` and `race` cannot be told from it.
 - **Opening and reading a small file** was 21 to 43% slower without encryption, in all three rounds. The likely cause is the
-  [durable report of an open](bug-open-returns-before-its-report.md).
+  [durable report of an open](bugs/open-returns-before-its-report.md).
 - **Encryption** lowered the median sequential read by 30%, and the median rates of 8 MiB frames by 21 and 22%. Such a frame takes 1.4 to 1.6 times the servers' CPU time,
   and about twice the clients'.
 - **One thread** published 11 to 42% fewer small frames with the new defaults.

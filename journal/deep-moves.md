@@ -17,6 +17,6 @@ other users' renames waited 2.3 to 2.9 s, and at 20,000 the move failed with EBU
 The kernel holds every ancestor of a directory that it uses, so the mount's node table has the chain. It is only a hint: the walk follows the parents that it has read under the lock,
 and reads what is missing one by one. After 64 such reads it gives the lock up, searches without it, and tries again. That is also the path of the library, which has no hints.
 
-A mount's search [still holds the kernel's mutex](bug-move-below-unknown-ancestors.md).
+A mount's search [still holds the kernel's mutex](bugs/move-below-unknown-ancestors.md).
 
 At depth 10,000, other users' slowest rename now takes 0.1 s.

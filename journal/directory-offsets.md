@@ -16,7 +16,7 @@ A shard is stored in the order of its names, which must not change. An offset ha
 | stored order; an offset is a prefix of the name | Frames differ only in their last bytes. |
 | **hash order within each shard** | Chosen. An offset is a position, with or without a name at it, as on ext4. |
 
-The offset is the shard, 47 to 54 bits of the name's hash, and a [selector](bug-listing-skips-colliding-name.md) among the names that agree in both.
+The offset is the shard, 47 to 54 bits of the name's hash, and a [selector](bugs/listing-skips-colliding-name.md) among the names that agree in both.
 A million names in one shard have such a pair with a probability of 3 in 100,000.
 
 What a descriptor holds is now only a cache, so one budget bounds it. Evicting whole listings would make nine readers of large directories scan a

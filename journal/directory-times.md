@@ -112,7 +112,7 @@ The seeds are those of commit 50725bd. Later commits change their schedules, so 
 | 103500064, 105304904 | A client could not read the outcome of an outgoing rename, and left it out of the undecided count. The rename was overtaken, so its commit changed no time. | Fixed: only a complete scan lowers the count. |
 | 104503806 | Each of two replicas had missed a different `rmdir`, and later changes had overtaken both. Their lists and counts were equal, so the link count was one too high until repair. | Open. It needs the fingerprint of the linked names. |
 
-A replica could also [erase an old stamp](bug-adoption-erases-a-pending-stamp.md) while only it had stored the accept.
+A replica could also [erase an old stamp](bugs/adoption-erases-a-pending-stamp.md) while only it had stored the accept.
 
 ### Requests
 

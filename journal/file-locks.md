@@ -106,7 +106,7 @@ Left: a third client's unlink that began before the lock was taken.
 ## Deadlocks
 
 A mount knows its own holders and waiters, so each waiter searches for a cycle at each poll, and only the cycle's latest waiter fails. For cycles across mounts,
-see [bug-deadlock-across-mounts.md](bug-deadlock-across-mounts.md).
+see [bugs/deadlock-across-mounts.md](bugs/deadlock-across-mounts.md).
 
 An OFD lock must never get EDEADLK, and `fuse_lk_fill` sends the same fields for both kinds. An owner that uses two descriptions is a process. Otherwise
 the mount reads the blocked thread's `/proc/PID/syscall`, but only once it has found a cycle. I expected Linux to ignore each cycle with an OFD waiter. It

@@ -1,6 +1,6 @@
 # History ids instead of wall clocks
 
-**Problem.** `server adopt` and `server recover` took their epoch from the wall clock ([why](bug-recovery-epoch-below-adoption.md)). With one clock 24 h fast, a later recovery got the lower
+**Problem.** `server adopt` and `server recover` took their epoch from the wall clock ([why](bugs/recovery-epoch-below-adoption.md)). With one clock 24 h fast, a later recovery got the lower
 epoch, and one old replica superseded the restored set. Two related losses had tests too: a server erased a store that was newer than an adoption by release 0.2.0, and two old replicas formed a second set.
 
 **Options.** All but the last were rejected on paper.
@@ -30,7 +30,7 @@ address, and the set lost that member's new address (`TheAdoptedDiskOfAFormerSpa
 **Release 0.2.0.** Its adoptions left no record, and none can be derived. A retired store is therefore moved aside instead of erased, unless it has voted beside both peers since the upgrade.
 One peer would not do: two late servers can vote with each other. The set does not import blobs from such a store, and it keeps its space until an operator deletes it.
 
-**The second set.** Two isolated old replicas [cannot know of a recovery](bug-old-replicas-serve-while-set-is-down.md), so only the command can refuse. It took silence for loss. It now needs an answer without a usable
+**The second set.** Two isolated old replicas [cannot know of a recovery](bugs/old-replicas-serve-while-set-is-down.md), so only the command can refuse. It took silence for loss. It now needs an answer without a usable
 replica from each peer's recorded and configured address, and from each spare, because a survivor that was down may not know that spares have replaced its peers. `--destroyed-server` replaces
 an answer. A false one still allows a second set, under any algorithm. The same rule covers the silent successor of a retired survivor, which had no way out except starting it.
 

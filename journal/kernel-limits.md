@@ -13,7 +13,7 @@ Take two runs. In both, mount M is cut off from the servers, or stopped, at time
 may delay others by 1 s, and a dead one looks the same. A program on M then makes the call. M's kernel has the same state in both runs and sends no request, so it gives the same answer, and one of the two is wrong.
 
 Pushing each change to every opener would help only connected mounts. It must follow the commit, so it cannot be a recall, and a writer that dies after its commit pushes nothing.
-Commit da7f354 built it for sizes and was reverted: see `bug-cached-pages-outlive-foreign-write.md`.
+Commit da7f354 built it for sizes and was reverted: see `bugs/cached-pages-outlive-foreign-write.md`.
 
 | limit | the kernel's lines | test | instead |
 |---|---|---|---|
@@ -24,7 +24,7 @@ Commit da7f354 built it for sizes and was reverted: see `bug-cached-pages-outliv
 A size that is always too large would send those requests, but every reply with attributes sets `i_size` (`fs/fuse/inode.c:362`), and `stat` needs the right one in that reply.
 
 The owner check is skipped only without `default_permissions` (`fs/fuse/dir.c:1927`), a flag of the whole connection. Without it `fuse_permission` checks no open and no search (lines 1559 to 1587), and a FIFO
-is opened without a request (`inode.c:422` to `425`), so any user could open any FIFO: see `bug-new-owner-is-denied.md`. No cached owner suits every caller, since the check is an equality.
+is opened without a request (`inode.c:422` to `425`), so any user could open any FIFO: see `bugs/new-owner-is-denied.md`. No cached owner suits every caller, since the check is an equality.
 
 By path, a busy directory gave EPERM until its cached name timed out. That is fixed: the inode names its parent, so a directory's `chown` finds the name and recalls its leases after the commit
 (`test_new_owner_can_change_the_mode_of_a_busy_directory_by_path`). It costs two reads and a round without a disk write, and about 60 ms for a busy directory. A path that ends at a mount point or with `..` has no lookup, and stays like a descriptor.
@@ -103,7 +103,7 @@ A mount by root on Linux 6.13 or later inspects nothing. Medians in µs on 7.3, 
 ## A read into a shared mapping
 
 The kernel pins the buffer (`fuse_get_user_pages`, `fs/fuse/file.c:1545`), and sends a READ without its address. Each `mmap` of a descriptor with `FOPEN_DIRECT_IO` drops all pages of its file (line 2647), and `invalidate_inode_pages2_range`
-(`mm/truncate.c:628`) ignores pins. The bytes then go to a page that has left the file. For a call that `/proc` shows, the mount writes them itself (`bug-read-into-mapping-loses-data.md`).
+(`mm/truncate.c:628`) ignores pins. The bytes then go to a page that has left the file. For a call that `/proc` shows, the mount writes them itself (`bugs/read-into-mapping-loses-data.md`).
 
 | option for the other calls | verdict |
 |---|---|

@@ -14,7 +14,7 @@ starts again with a newer map, until the quorum timeout ends it. No wrong byte i
 | Restart it whenever the missing blob is one that has not been missing before | Overwrites elsewhere in the range could keep a read waiting for an unreachable blob. |
 | Do not charge such an attempt to the timeout (chosen) | Lost blobs are finite, so they still end in EIO. The read is lock-free, not wait-free. |
 | Reread the map as soon as two replicas lack a blob | Shortens each attempt, and complements the previous option. |
-| Delay the freeing of overwritten blobs | Bounds the read's time too, but keeps garbage for every overwrite. It is [now done after three misses](bug-overwrites-starve-reader.md). |
+| Delay the freeing of overwritten blobs | Bounds the read's time too, but keeps garbage for every overwrite. It is [now done after three misses](bugs/overwrites-starve-reader.md). |
 
 **The blob's identity travels in the error message.** An output parameter would have changed six signatures between `FetchBatch` and
 `ReadContent`. The message names the blob only if two replicas lack it, so timeouts on a congested link are all one failure, and are charged.

@@ -27,7 +27,7 @@ No byte was wrong. 28,170 of the 200,000 names were absent or had kept their tem
 | A replaced connection starts no ping of all 240 servers if the set's other two have answered meanwhile. | 4,000 clients sent 960,000 pings for one slow machine. |
 | Any reply within 5 s replaces a small probe, and the probes of all sets share their wake-ups. | Each set had a timer of 0.5 s, so an idle mount woke 160 times a second. |
 
-Rejected: a backoff for all attempts, because a real outage would then end later. Rejected: fewer probes in a large cluster, because `status` would [lag again](bug-status-lags.md).
+Rejected: a backoff for all attempts, because a real outage would then end later. Rejected: fewer probes in a large cluster, because `status` would [lag again](bugs/status-lags.md).
 My first version measured the silence from the channel's failure time, which each recheck resets; its test showed delays of 1 s instead of 2 to 4.
 
 ## Results

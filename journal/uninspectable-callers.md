@@ -9,8 +9,8 @@ mounts in sidecar containers. The rule is instead that only the ambiguous reques
 ## A write or truncation at the cached size
 
 `generic_write_checks` replaces the offset of a write with `RWF_APPEND` by `i_size`, and `fuse_do_truncate` rolls a failed asynchronous write back to `i_size`. The requests equal a `pwrite` and an `ftruncate`.
-Both read `i_size` under the inode's lock, but a `stat` can change it before the request arrives. That defeated the [announcements](bug-aio-rollback-uses-spare-announcement.md), and a
-[withdrawn attempt](bug-ftruncate-loses-its-announcement.md) that compared with the present size.
+Both read `i_size` under the inode's lock, but a `stat` can change it before the request arrives. That defeated the [announcements](bugs/aio-rollback-uses-spare-announcement.md), and a
+[withdrawn attempt](bugs/ftruncate-loses-its-announcement.md) that compared with the present size.
 
 | option | verdict |
 |---|---|
@@ -73,6 +73,6 @@ Medians in ms on a mount in its own PID namespace, in three alternating runs. Th
 
 ## LMDB's lock table
 
-A mount [trusted the table](bug-lmdb-trusts-foreign-lock-table.md) for 5 s after it had released the mapping lock. With a clock that stood still during a pause, it admitted a process after another mount had stopped
+A mount [trusted the table](bugs/lmdb-trusts-foreign-lock-table.md) for 5 s after it had released the mapping lock. With a clock that stood still during a pause, it admitted a process after another mount had stopped
 without saving the table: `test_lmdb_table_of_a_stopped_mount_is_not_trusted_after_a_pause` fails on release 0.2.2. The lock now stays from a process's exclusive request until it gets a lock, or the table is closed.
-Trust needs an unbroken lock, so it no longer matters how another mount has lost its own, and a stopping mount [releases it](bug-lmdb-trusts-table-of-stopped-mount.md) at once again.
+Trust needs an unbroken lock, so it no longer matters how another mount has lost its own, and a stopping mount [releases it](bugs/lmdb-trusts-table-of-stopped-mount.md) at once again.

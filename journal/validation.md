@@ -25,7 +25,7 @@ Servers now accept a rewrite from a holder of the admin key, which healers are, 
 **The real client broke one rule.** For the temporary name `..tmp` it predicted a rename onto `.`. It no longer predicts that.
 
 **Cycles.** No rule on one value excludes two guards whose intents commit in each other's directory. Aborting such intents is unsafe, since
-reads of several keys are no snapshot. The wait for a guard has the operation's timeout instead, and a sweep stops counting tasks that stall. A [fence passes a closed guard](bug-cycle-of-guards.md), which ends the cycle.
+reads of several keys are no snapshot. The wait for a guard has the operation's timeout instead, and a sweep stops counting tasks that stall. A [fence passes a closed guard](bugs/cycle-of-guards.md), which ends the cycle.
 
 **Abandoned changes** share a table with orphans, and a new table would change the disk format. A second scan would double the
 cost of a backlog of orphans, so their keys are also kept in memory, and reloaded from the table after a restart or an overflow.

@@ -1,5 +1,5 @@
 // What a set remembers of `server adopt`. An adopted backup starts a second history of its set, whose epochs
-// say nothing about those of the first. See journal/bug-adopted-pair-supersedes-late-member.md.
+// say nothing about those of the first. See journal/bugs/adopted-pair-supersedes-late-member.md.
 #pragma once
 
 #include <cstdint>

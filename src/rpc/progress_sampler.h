@@ -1,5 +1,5 @@
 // Tells a connection that is slow from one that is dead, while no message arrives on it. See
-// journal/bug-slow-transfers-look-like-an-outage.md.
+// journal/bugs/slow-transfers-look-like-an-outage.md.
 #pragma once
 
 #include <optional>

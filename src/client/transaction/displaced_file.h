@@ -1,7 +1,7 @@
 // Makes the link count of a file that a rename replaces, or an unlink removes, current for all clients
 // before the call returns. Beside the commit, the call announces the unlink to the inode's replicas. If two
 // store that, it returns without waiting, and a reader of the link count finishes the unlink instead. See
-// journal/bug-link-count-lags-behind-rename.md.
+// journal/bugs/link-count-lags-behind-rename.md.
 #pragma once
 
 #include "client/inodes.h"

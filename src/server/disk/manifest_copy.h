@@ -1,4 +1,4 @@
-// A second file with the synced bytes of RocksDB's MANIFEST. See journal/bug-damaged-manifest-stops-set.md.
+// A second file with the synced bytes of RocksDB's MANIFEST. See journal/bugs/damaged-manifest-stops-set.md.
 #pragma once
 
 #include <filesystem>

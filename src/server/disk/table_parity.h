@@ -1,4 +1,4 @@
-// A file with the block parity of each of RocksDB's table files. See journal/bug-damaged-block-stops-set.md.
+// A file with the block parity of each of RocksDB's table files. See journal/bugs/damaged-block-stops-set.md.
 #pragma once
 
 #include <filesystem>

@@ -1,7 +1,7 @@
 // The files of this replica's set that each client has open. The files are durable, on a full disk only
 // if they are orphans; the liveness is not.
 // An aggregate is a client that a replica has made from the files of several silent ones. It is stored,
-// copied and erased like any other. See journal/bug-exited-programs-block-opens.md.
+// copied and erased like any other. See journal/bugs/exited-programs-block-opens.md.
 #pragma once
 
 #include <absl/container/btree_map.h>

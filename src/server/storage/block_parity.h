@@ -1,5 +1,5 @@
 // The parity of consecutive blocks of a file, which restores any one of them. See
-// journal/bug-damaged-block-stops-set.md.
+// journal/bugs/damaged-block-stops-set.md.
 #pragma once
 
 #include <array>

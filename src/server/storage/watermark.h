@@ -10,7 +10,7 @@ namespace mendfs {
 
 // An update is a store to a shared mapping. After a process crash or a shutdown the position is therefore
 // exact, and after a power cut it is a lower bound. A copy in the machine's memory, the volatile watermark,
-// stays exact if the disk is detached or rolled back. See journal/bug-rollback-in-the-same-boot.md.
+// stays exact if the disk is detached or rolled back. See journal/bugs/rollback-in-the-same-boot.md.
 class Watermark {
  public:
   Watermark() = default;

@@ -1,5 +1,5 @@
 // While a replica rebuilds, a full peer stores the rewrite of an undecided value without its blobs, which
-// then have one copy. See journal/bug-omitted-blobs-have-one-copy.md.
+// then have one copy. See journal/bugs/omitted-blobs-have-one-copy.md.
 #pragma once
 
 #include "server/heal/blobs/blob_copier.h"

@@ -1,5 +1,5 @@
 // Derives the announcements that a salvage of the index has dropped from the receipts of all sets. See
-// journal/bug-link-count-lags-behind-rename.md.
+// journal/bugs/link-count-lags-behind-rename.md.
 #pragma once
 
 #include "server/heal/heal_context.h"

@@ -1,6 +1,6 @@
 // A version that one peer holds without its blobs may have been chosen with a vote that this replica has
 // lost. No rewrite can complete it, and a vote of this replica could revert it. See
-// journal/bug-admission-waits-for-blocked-barrier.md.
+// journal/bugs/admission-waits-for-blocked-barrier.md.
 #pragma once
 
 #include "server/heal/heal_context.h"
