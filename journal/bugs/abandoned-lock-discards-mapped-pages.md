@@ -1,6 +1,6 @@
 # An abandoned lock of another mount discarded mapped pages until it expired
 
-Listed among the README's known issues.
+Listed among the [known issues](../../docs/known-issues.md).
 
 **Symptom.** `msync` gave EIO within 10 s of a `close` that could not release its lock.
 

@@ -1,6 +1,6 @@
 # A caught signal did not end `sendfile` in an outage
 
-Listed among the README's known issues.
+Listed among the [known issues](../../docs/known-issues.md).
 
 **Symptom.** With `outage_timeout`, `sendfile` on Linux 7.3 waited until the servers returned.
 

@@ -1,6 +1,6 @@
 # SQLite's WAL mode livelocked on two mounts
 
-Listed among the README's known issues.
+Listed among the [known issues](../../docs/known-issues.md).
 
 **Symptom.** Six processes made 15 commits on two mounts, against 205 on one.
 

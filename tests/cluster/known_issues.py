@@ -1,4 +1,4 @@
-"""Marks the tests of the README's known issues as expected to fail."""
+"""Marks the tests in docs/known-issues.md as expected to fail."""
 
 import pytest
 
