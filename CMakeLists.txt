@@ -1,6 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
 project(mendfs VERSION 0.3.0 LANGUAGES CXX)
 
+# Builds without RocksDB. It is off because the result has no server. Turn it on for a client on a distribution
+# that lacks the server's libraries. See journal/client-packages.md.
 option(MENDFS_CLIENT_ONLY "Build only the mount, the library and the commands that need no server code" OFF)
 
 set(CMAKE_CXX_STANDARD 20)

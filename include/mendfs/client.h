@@ -33,16 +33,19 @@ struct ClientOptions {
   std::optional<UserIdentity> identity;
   // Destruction waits this long for outstanding operations. The rest end with ECANCELED, outcome unknown.
   std::chrono::milliseconds shutdown_timeout{5000};
-  // Operations that take longer are logged with their rounds, to stderr or to the spdlog logger "mendfs". 0
-  // logs none.
+  // Operations that take longer are logged with their rounds, to stderr or to the spdlog logger "mendfs". It
+  // is 0, which logs none, because the program owns its stderr. Set it to find the cause of a high latency.
+  // See journal/client-counters.md.
   std::chrono::milliseconds slow_call_threshold{0};
   // Without leases, every lookup and read asks a quorum. See also is_never_paused.
   bool uses_leases = true;
-  // An operation on a replica set without a quorum waits this long for it, from 0 to a year. With 0 it is
-  // refused within seconds.
+  // An operation on a replica set without a quorum waits this long for it, from 0 to a year. It is 0
+  // because the refusal tells a program of the outage within seconds. Set it where jobs should outlast an
+  // outage. See journal/outage-wait.md.
   std::chrono::milliseconds outage_timeout{0};
   // A virtual machine uses leases only with this, because a pause stops its clock, so that an expired lease
-  // appears valid. Set it in a guest that is never paused, saved or migrated.
+  // appears valid. Set it in a guest that is never paused, saved or migrated: a cached lookup or read then
+  // needs no round trip. See journal/paused-virtual-machines.md.
   bool is_never_paused = false;
 };
 

@@ -30,7 +30,9 @@ struct MountOptions {
   // See Timing::outage_timeout. It is zero because the refusal tells a program of the outage at once. Set it
   // where jobs should outlast one. See journal/outage-wait.md.
   std::chrono::seconds outage_timeout{};
-  // The directory that the mount point shows, as a path from the root of the file system. Empty for the root.
+  // The directory that the mount point shows, as a path from the root of the file system. It is empty because
+  // most nodes need every tree. Set it to give a container or a share one tree. It does not restrict the
+  // client key. See journal/client-packages.md.
   std::string subdirectory;
   // Makes user id 0 act as kSquashedId. It is off because root then cannot administer files, and the kernel
   // caches no name. Turn it on where jobs run as root. See journal/client-packages.md.

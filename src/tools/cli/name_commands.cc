@@ -143,6 +143,9 @@ void AddMakeDirectoryCommand(CLI::App& app) {
   const auto arguments = std::make_shared<MakeDirectoryArguments>();
   CLI::App& command = *app.add_subcommand("mkdir", "Create directories, without a mount");
   AddListArgument(command, "PATH", arguments->paths, "Paths from the root of the file system");
+  // Fewer shards make mkdir, readdir and rmdir cheaper on many sets. The default is larger because the count
+  // cannot change, and bounds the sets that share a busy directory's load. Lower it for a tree of many small
+  // directories. See journal/shard-count.md.
   command
       .add_option("--shards", arguments->shard_count,
                   "The most replica sets that hold the names of this directory, and of each one that is "

@@ -139,9 +139,13 @@ void AddProjectCommand(CLI::App& app) {
       ->check(CLI::Range(uint64_t{0}, kMaxQuota).description(""));
   set.add_option("--max-files", changes.max_files, "The quota of files and directories; 0 removes it")
       ->check(CLI::Range(uint64_t{0}, kMaxQuota).description(""));
+  // The trash makes a removal reversible. It is off because each removal then takes about twice as long, and
+  // frees its space only later. Turn it on where files cannot be recomputed. See journal/projects-trash.md.
   set.add_option("--trash-seconds", changes.trash_seconds,
                  "Keep removed files for this long; 0 turns the trash off")
       ->check(CLI::Range(uint64_t{0}, kMaxTrashSeconds).description(""));
+  // This makes a replacement reversible too. It is off because each replacing publish then costs a link, and
+  // each version takes space. Turn it on where programs save by rename. See journal/projects-trash.md.
   set.add_flag("--trash-replaced,!--no-trash-replaced", changes.keeps_replaced_files,
                "Also keep the files that a rename replaces, which slows those renames");
   set.add_flag("--relabel", changes.relabels,
