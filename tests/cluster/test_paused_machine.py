@@ -15,6 +15,8 @@ from lmdb_table import use_table
 from local_cluster import MENDFS_BINARY, kill_processes, run_command, wait_until
 from posix_support import requires_shared_mappings
 
+MAX_DIRECTORY_TIME_LAG_SECONDS = 2
+
 
 def observe_tree(mount):
     return ((mount / "shot/frame").read_text(), (mount / "shot/frame").stat().st_size,
@@ -87,10 +89,11 @@ def test_mount_without_leases_is_current_after_a_pause(start_cluster, work_direc
     (other / "shot/frame").write_text("newer")
     (other / "shot/absent").mkdir()
     cluster.wait_for_heal()
-    # A directory's mtime lags for every mount except the one that has changed it.
     new_time = (other / "shot").stat().st_mtime_ns
     assert new_time != old_time
-    wait_until(lambda: (observer / "shot").stat().st_mtime_ns == new_time, "the mtime is published")
+    # The mtime lags for other mounts. One that reads the shards can see it before the others do.
+    time.sleep(MAX_DIRECTORY_TIME_LAG_SECONDS)
+    wait_until(lambda: (observer / "shot").stat().st_mtime_ns == new_time, "the new mtime")
     resume_with_old_clock(process_id, skew_path, pause_time)
     assert observe_tree(guest) == ("newer", 5, True, new_time)
 
