@@ -30,6 +30,7 @@ struct Attributes {
   WallTime access_time = 0;
   WallTime modification_time = 0;
   WallTime change_time = 0;
+  uint64_t acl_hash = 0;  // Of the access ACL and the default ACL. 0 if the file has neither.
 };
 
 // As a time in AttributeChanges: the time of the call.

@@ -27,6 +27,7 @@ struct Permissions {
   uint32_t mode = 0;
   uint32_t user_id = 0;
   uint32_t group_id = 0;
+  uint64_t acl_hash = 0;  // See Attributes::acl_hash.
 
   bool operator==(const Permissions&) const = default;
   bool HasSameOwner(const Permissions& other) const {

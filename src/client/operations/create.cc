@@ -88,8 +88,9 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
       CO_RETURN_IF_ERROR(co_await CheckSetAcceptsGuard(session.cluster, guard_key, file.max_space_need));
   }
   const Link link{file_id, session.proposer.MakeOperationId(), file.mode & S_IFMT, file.removal};
-  Creation creation{MakeInode(credentials, directory, file.mode, session.scheduler.GetWallTime()),
-                    session.proposer.MakeBallot(MakeInodeKey(file_id))};
+  Creation creation{
+      MakeInode(credentials, directory, file.mode & ~file.umask, session.scheduler.GetWallTime()),
+      session.proposer.MakeBallot(MakeInodeKey(file_id))};
   const Slot file_slot = GetSlot(MakeInodeKey(file_id));
   if (const size_t set_index = session.cluster.GetSetIndexOfSlot(file_slot);
       set_index != session.cluster.map.GetInitialSetIndex(file_slot))

@@ -181,7 +181,8 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
 Task<Result<Attributes>> PublishFile(Session& session, const Credentials& credentials,
                                      const Location& location, uint32_t permissions, RenameMode mode,
                                      const ContentSource& read_content, LocationSource resolve_again,
-                                     const FileCopy* copy) {
+                                     const FileCopy* copy, uint32_t umask) {
+  permissions &= ~umask;
   FirstChunks first;
   int attempt_count = 0;
   do {
