@@ -173,6 +173,7 @@ enum class SafetyRule : uint8_t {
   kRenameLabelsFile,               // A new project misses a file that is renamed during its walk.
   kLabelingWaitsForCalls,          // It misses a file whose create has read the directory before the walk.
   kSlowCallChecksProject,          // The same for a create that outlasts that wait.
+  kLabelCheckPrecedesSettling,     // The same if the client or server that checks the label dies.
   kLabelingRepeatsAfterMove,       // It misses a directory that is renamed during its walk.
   kLabelingFollowsMovedDirectory,  // It includes a directory that has left its tree.
   kUsageScanSeesChanges,           // A replica miscounts an inode that changes during its scan.
