@@ -25,6 +25,7 @@ install(FILES mendfs.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/mendfs)
 install(DIRECTORY ../docs/ TYPE DOC)
+install(FILES ../CHANGELOG.md TYPE DOC)
 install(DIRECTORY ../examples/library DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 
 add_subdirectory(client)
