@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md."""
+"""The procedures of docs/install.md, docs/operations.md and docs/disaster-recovery.md."""
 
 import os
 import re
