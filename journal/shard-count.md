@@ -59,7 +59,7 @@ leases; and a lease on the summary, which every create would have to recall.
 ## Narrower directories
 
 With 64 shards on 80 sets, a small directory costs hundreds of requests. The goal was an eighth of that, with one directory still taking 50,000 creates a second.
-`bench/count_requests.py` at `122d5473`, one run each; [the manual](../docs/commands.md#trees-of-small-directories) has the counts on 80 sets.
+`bench/count_requests.py` at `122d5473`, one run each; [the manual](../docs/using.md#trees-of-small-directories) has the counts on 80 sets.
 
 | sets | shards | `mkdir` | listing | `rmdir` | a file of `rsync -a`, 10 in a directory |
 |---|---|---|---|---|---|
