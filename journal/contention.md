@@ -136,3 +136,17 @@ longer overlap. On a mount the kernel serializes those renames anyway.
 Still open: mkdir and rmdir with a frozen server exceed the test's 200 ms in about 12 of 30 seeds, before and after (median 197 ms,
 maximum 240 ms). No call fails, and a pass of that queue takes 137 ms without a fault. A client that is frozen with an accept in
 flight while 128 others change the key still gets EIO.
+
+## Rates in the simulator
+
+Twenty clients in a closed loop, on the simulator's network (round trip 0.15 ms) and disks (up to 0.4 ms), from
+`build/unit_tests --gtest_filter='*Contention*' --gtest_output=json`:
+
+| every client | cycles/s | longest call | with a server frozen for 0.4 s |
+|---|---|---|---|
+| publishes onto one name | 1,692 | 12 ms | 40 ms |
+| the same in a sticky directory | 1,077 | 19 ms | 52 ms |
+| creates, writes and renames one shared name | 2,695 | 10 ms | 64 ms |
+| writes one file | 1,828 | 12 ms | 50 ms |
+| moves a directory of its own | 317 | 73 ms | 116 ms |
+| creates and removes one directory | 307 | 103 ms | 150 ms |

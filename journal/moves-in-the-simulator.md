@@ -44,3 +44,7 @@ A seed's schedule changes with the code, so these numbers no longer reproduce th
 - **Faults at the pace of `run` would meet moves.** 10,000 nearly empty slots move in under 10 s, so only 3 of 7 faults did. The next fault now follows a number of moved slots.
 - **A release takes seconds.** With killed mounts, 9 slots waited for the reports of dead clients to expire. They had not after 18 minutes of faults, which restarted all servers every few minutes, and did 5.5 minutes after the last fault. The faults now end ten after the last move, and the small run kills no mount.
 - **Balance is a count of slots.** The scenario first filled the cluster from 20 directories with a Zipf distribution, and one set was 30% off with equal counts. The planner now weighs bytes, and the scenario writes equal directories and judges bytes.
+
+## The last search before `89dac2eb`
+
+Of 6,200 seeds and 150 with `--locks`, one failed: `fsck` waited for a removed set, which that commit fixes.

@@ -67,3 +67,13 @@ Seeds 71006523 and 71283754 reached the limit of the search, and passed with a l
 The restoration leaves a version on one replica, which a healer rewrites after about four digest intervals. `fsck` confirmed a finding after `orphan_lifetime` and six `server_settle_delay`, without any term for digests.
 The seed draws a digest interval of 9.9 ms and a settle delay of 3.0 ms, so `fsck` gave up after 30 ms, and the rewrite came after 36 ms. At production timing those are 28 s and about 1 s.
 The period now includes eight digest intervals.
+
+## The search of `4cee4ac`
+
+At `4cee4ac`, 5 of 760,000 seeds from 400000000 on failed, and none of 20,000 with `--locks`.
+
+| seeds | failure | state |
+|---|---|---|
+| 400256082, 400455226, 400665575 | A directory's link count was wrong or unknown. | fixed: it is always 1 |
+| 400514683 | A server with a damaged index took back a deleted record. | fixed |
+| 400340337 | The final `fsck` ran beside the restoration of a lost key, and reported its unfinished change. The replicas agreed just afterwards. | fixed: `fsck` also waits for the digests before a repair |
