@@ -4,10 +4,12 @@ import os
 import random
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from fault_log import FaultLog
+from call_log import get_time
+from fault_log import Fault, FaultLog
 from local_cluster import Cluster, kill_processes
 
 # Longer than the quorum timeout, so that calls are refused, and than the lifetime of an orphan.
@@ -22,6 +24,7 @@ class FaultDriver:
     def __init__(self, cluster: Cluster, fault_log: FaultLog, seed: int, long_fault_seconds: float) -> None:
         self._cluster = cluster
         self._log_fault = fault_log.log_fault
+        self._append_fault = fault_log.append_fault
         self._random = random.Random(seed)
         self._long_fault_seconds = long_fault_seconds
 
@@ -64,12 +67,20 @@ class FaultDriver:
     def _stop_servers(self, servers: list[int], freezes: bool) -> Iterator[None]:
         """Returns once the servers vote again, which can be before they are repaired."""
         self._cluster.control_server("pause" if freezes else "kill", *servers)
-        has_quorum = len({server // 3 for server in servers}) == len(servers)
-        with self._log_fault("degraded" if has_quorum else "unavailable", f"servers {servers} are stopped"):
-            yield
+        start_time = get_time()
+        yield
+        end_time = get_time()
         if freezes:
             self._cluster.control_server("resume", *servers)
         self._cluster.start()
+        stopped_counts = Counter(server // 3 for server in servers)
+        is_unavailable = any(count > 1 and self._owns_slots(index) for index, count in stopped_counts.items())
+        self._append_fault(Fault("unavailable" if is_unavailable else "degraded", start_time, end_time,
+                                 description=f"servers {servers} are stopped"))
+
+    def _owns_slots(self, set_index: int) -> bool:
+        """Once false for a set, it stays false. Such a set needs no quorum."""
+        return True
 
     def _kill_minority(self) -> None:
         servers = self._choose_servers(1)
@@ -101,7 +112,8 @@ class FaultDriver:
     def _stop_one_quorum(self) -> None:
         set_index = self._random.randrange(self._cluster.set_count)
         servers, freezes = self._choose_servers(2)[2 * set_index:][:2], self._random.random() < 0.5
-        with self._log_fault("quorum", f"stop servers {servers}, freezes={freezes}"):
+        kind = "quorum" if self._owns_slots(set_index) else "server"
+        with self._log_fault(kind, f"stop servers {servers}, freezes={freezes}"):
             with self._stop_servers(servers, freezes):
                 self._wait_randomly()
 

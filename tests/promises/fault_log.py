@@ -53,9 +53,11 @@ class FaultLog:
         try:
             yield
         finally:
-            fault = Fault(kind, start, get_time(), list(clients), description)
-            with self._path.open("a") as file:
-                print(json.dumps(asdict(fault)), file=file)
+            self.append_fault(Fault(kind, start, get_time(), list(clients), description))
+
+    def append_fault(self, fault: Fault) -> None:
+        with self._path.open("a") as file:
+            print(json.dumps(asdict(fault)), file=file)
 
 
 def load_faults(path: Path) -> list[Fault]:

@@ -27,6 +27,7 @@ class GrowthDriver(FaultDriver):
         self._verdict = verdict
         self._kills_mounts = kills_mounts
         self._faults = self._generate_faults()
+        self._draining_set_indexes: Sequence[int] = ()
 
     def run_growth(self) -> None:
         """Leaves every process running."""
@@ -36,6 +37,7 @@ class GrowthDriver(FaultDriver):
         self._inject_faults_until_rebalanced("growth", empty_set_indexes=())
         for set_index in DRAINED_SET_INDEXES:
             run_mendfs("set", "drain", "--config", self._cluster.config, set_index)
+        self._draining_set_indexes = DRAINED_SET_INDEXES
         self._inject_faults_until_rebalanced("drain", DRAINED_SET_INDEXES)
         with self._log_fault("server", "remove the drained sets"):
             for set_index in DRAINED_SET_INDEXES:
@@ -46,6 +48,10 @@ class GrowthDriver(FaultDriver):
         omitted_faults = [] if self._kills_mounts else [self._kill_mount, self.kill_everything]
         faults = [fault for fault in super()._list_faults() if fault not in omitted_faults]
         return [*faults, self._kill_all_servers]
+
+    def _owns_slots(self, set_index: int) -> bool:
+        return (set_index not in self._draining_set_indexes
+                or self._cluster.get_rebalance_status()["sets"][set_index]["slot_count"] != 0)
 
     def _kill_all_servers(self) -> None:
         with self._log_fault("quorum", "kill every server"):
