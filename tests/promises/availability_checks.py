@@ -8,7 +8,7 @@ from call_log import DISCONNECTION_ERRORS, UNAVAILABILITY_ERRORS, Call
 from fault_log import Fault, was_silent
 from lock_checks import Hold
 from namespace_checks import MOVED_PATHS
-from tree_layout import TOGGLE_SUFFIX
+from tree_layout import SHARED_FRAME_SUFFIX, TOGGLE_SUFFIX
 from verdict import Verdict, group_by
 
 CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append", "rename", "unlink",
@@ -98,12 +98,41 @@ def could_be_unlinked(call: Call, removals: dict[str, list[Call]]) -> bool:
                for removal in find_removals(call.path, call.arguments["opened"]))
 
 
+def check_cached_descriptors(calls: list[Call], removals: dict[str, list[Call]],
+                             verdict: Verdict) -> set[Call]:
+    """Judges and returns the calls that gave ESTALE on a read-only descriptor under `cached_reads`."""
+    descriptors = {(call.client, call.arguments["cached_since"]) for call in calls
+                   if "cached_since" in call.arguments}
+    stale_calls = {call for call in calls
+                   if call.error == "ESTALE" and (call.client, call.arguments.get("opened")) in descriptors}
+    changes = group_by((call for call in calls if call.operation in ("write_frame", "write_cells")
+                        or call.operation == "open_shared" and "cached_since" not in call.arguments),
+                       lambda call: call.path)
+    unchanged_count = 0
+    for call in stale_calls:
+        # Another client can rename a shared temporary file before its creator writes.
+        is_changed = SHARED_FRAME_SUFFIX in call.path or any(
+            call.arguments["opened"] <= change.deadline and change.start <= call.deadline
+            for change in changes.get(call.path, []))
+        unchanged_count += not is_changed
+        verdict.require(is_changed or could_be_unlinked(call, removals), "cached_reads",
+                        "the file was neither written nor replaced while it was open", call)
+    if descriptors:
+        verdict.figures["stale_reads_of_replaced_files"] = unchanged_count
+    return stale_calls
+
+
 def check_errors(calls: list[Call], faults: list[Fault] | None, holds: dict[Call, Hold],
                  outage_timeout: float, verdict: Verdict) -> None:
     """Without `faults`, any error that some fault could explain is accepted."""
     removals = index_removals(calls)
+    stale_cached_calls = check_cached_descriptors(calls, removals, verdict)
     for call in calls:
-        if call.error == "ESTALE" and "opened" in call.arguments:
+        if call in stale_cached_calls or call.error and "follows_failure" in call.arguments:
+            continue  # After a buffered write has failed, its descriptor keeps failing.
+        if call.operation == "exceed_quota" and call.error not in UNAVAILABILITY_ERRORS:
+            verdict.require(call.error == "EDQUOT", "quota", "the project is at its limits", call)
+        elif call.error == "ESTALE" and "opened" in call.arguments:
             verdict.require(could_be_unlinked(call, removals), "open_files", "a linked file was lost", call)
             verdict.require(faults is None or could_expire(call, faults), "open_files",
                             "an open file was lost although its mount could renew it", call)
@@ -148,6 +177,8 @@ def check_outages(calls: list[Call], faults: list[Fault], verdict: Verdict) -> N
 
 def get_refusal_limit(call: Call, fault: Fault, client_faults: list[Fault]) -> float:
     """Returns how many seconds of `fault` the call may wait, or infinity if its mount was dead or frozen."""
+    if call.arguments.get("is_mapped"):
+        return math.inf  # A page fault waits for the end of an outage.
     if fault.kind == "outage" and call.start > fault.start:
         is_late = call.start > fault.start + REFUSAL_LIMIT_SECONDS
         return LATE_REFUSAL_LIMIT_SECONDS if is_late else REFUSAL_LIMIT_SECONDS

@@ -7,11 +7,14 @@ import sys
 from pathlib import Path
 
 from bulk_workload import run_bulk_clients
-from call_log import HOLDER_SUFFIX, SUMMARY_SUFFIX, load_calls
-from client_workload import read_back_tree, run_client
+from call_log import FEATURE_SUFFIX, HOLDER_SUFFIX, SUMMARY_SUFFIX, load_calls
+from client_workload import Workload, read_back_tree, run_client
 from fault_log import load_faults
+from feature_workload import FeatureWorkload
+from holder_workload import HolderWorkload
 from record_check import check_record, report_verdict
 from status_checks import poll_status
+from summary_workload import SummaryWorkload
 from tree_layout import TREE_NAME, create_tree
 
 
@@ -66,6 +69,11 @@ def parse_arguments() -> argparse.Namespace:
     status.add_argument("--mendfs", default="mendfs", help="the executable")
     for command in (run, partial, month, growth, record):
         command.add_argument("--seed", type=int, default=1)
+        command.set_defaults(features=False, mount_options="rw")
+    for command in (run, growth, record):
+        command.add_argument("--features", action="store_true",
+                             help="add frames in pieces, mapped pages, cached descriptors and projects")
+        command.add_argument("--mount-options", default="rw", help="such as buffered_writes,cached_reads")
 
     check = commands.add_parser("check", help="check the merged records")
     check.set_defaults(function=check_directory)
@@ -96,7 +104,8 @@ def run_local_check(arguments: argparse.Namespace) -> int:
     }[arguments.profile, arguments.size]
     size.duration_seconds = arguments.duration or size.duration_seconds
     with create_store_directory("mendfs-promises-") as directory:
-        run = LocalRun((arguments.directory or Path(directory)).resolve(), size, arguments.seed)
+        run = LocalRun((arguments.directory or Path(directory)).resolve(), size, arguments.seed,
+                       arguments.features, arguments.mount_options)
         if arguments.profile == "process":
             return report_verdict(run.run_process_faults())
         if arguments.profile == "growth":
@@ -112,9 +121,12 @@ def record_clients(arguments: argparse.Namespace) -> int:
     if not tree.exists():
         create_tree(tree, arguments.id)
     arguments.records.mkdir(parents=True, exist_ok=True)
+    workloads = [*((f"-{index}", Workload) for index in range(arguments.clients)),
+                 (HOLDER_SUFFIX, HolderWorkload), (SUMMARY_SUFFIX, SummaryWorkload),
+                 *([(FEATURE_SUFFIX, FeatureWorkload)] if arguments.features else [])]
     processes = [multiprocessing.Process(target=run_client, args=(
-        tree, arguments.records, arguments.id + suffix, arguments.duration, arguments.seed))
-        for suffix in [*(f"-{index}" for index in range(arguments.clients)), HOLDER_SUFFIX, SUMMARY_SUFFIX]]
+        workload_class, tree, arguments.records, arguments.id + suffix, arguments.duration, arguments.seed,
+        arguments.mount_options.split(","))) for suffix, workload_class in workloads]
     for process in processes:
         process.start()
     for process in processes:

@@ -6,11 +6,11 @@ import os
 import random
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 
-from call_log import DISCONNECTION_ERRORS, HOLDER_SUFFIX, READ_BACK_CLIENT, SUMMARY_SUFFIX, CallLog, get_time
+from call_log import DISCONNECTION_ERRORS, READ_BACK_CLIENT, CallLog, get_time
 from holder_workload import HolderWorkload
 from payload import INVALID_PREFIX
 from recorded_mount import CELL_COUNT, LOG_RECORD_SIZE, OpenFile, RecordedMount, open_tree
@@ -220,17 +220,17 @@ class Workload:
             self._mount.search_unprivileged(path)
 
 
-def run_client(tree: Path, record_directory: Path, client: str, duration_seconds: float, seed: int) -> None:
+def run_client(workload_class: type[Workload | HolderWorkload | SummaryWorkload], tree: Path,
+               record_directory: Path, client: str, duration_seconds: float, seed: int,
+               mount_options: Collection[str]) -> None:
     log = CallLog(record_directory, client)
     generator = random.Random(f"{seed} {client}")
     tokens = (f"{client}.{number}" for number in itertools.count())
-    workload_class: type[Workload | HolderWorkload | SummaryWorkload] = (
-        HolderWorkload if client.endswith(HOLDER_SUFFIX)
-        else SummaryWorkload if client.endswith(SUMMARY_SUFFIX) else Workload)
     deadline = time.monotonic() + duration_seconds
     while time.monotonic() < deadline:
         root_descriptor = open_tree(tree, RECONNECTION_TIMEOUT_SECONDS)
-        workload = workload_class(RecordedMount(log, root_descriptor), lambda: next(tokens), generator)
+        mount = RecordedMount(log, root_descriptor, mount_options)
+        workload = workload_class(mount, lambda: next(tokens), generator)
         while time.monotonic() < deadline and not (record_directory / "stop").exists():
             try:
                 workload.run_step()

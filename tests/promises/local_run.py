@@ -17,6 +17,7 @@ from local_cluster import MENDFS_BINARY, Cluster, run_mendfs
 from month_cluster import OUTAGE_TIMEOUT_SECONDS, MonthCluster
 from month_driver import EVENTS, MONTH_EVENTS, MonthDriver
 from partial_fault_driver import FAULTS, PartialFaultDriver
+from project_checks import check_trash, check_usage, create_projects, list_trash
 from record_check import check_record
 from recorder_commands import make_recorder_command, run_recorders
 from tree_layout import TREE_NAME, create_tree
@@ -40,21 +41,25 @@ class RunSize:
 class LocalRun:
     """Leaves the records, the fault intervals and the cluster's logs in `directory`."""
 
-    def __init__(self, directory: Path, size: RunSize, seed: int) -> None:
+    def __init__(self, directory: Path, size: RunSize, seed: int, uses_features: bool,
+                 mount_options: str) -> None:
         self._cluster_directory = directory / "cluster"
         self._record_directory = directory / "records"
         self._fault_path = directory / "faults.jsonl"
         self._size = size
         self._seed = seed
+        self._uses_features = uses_features
+        self._mount_options = mount_options
+        self._trash_items: list[tuple[str, bool]] | None = None
         self._maximum_duration_seconds = size.duration_seconds + LAST_FAULTS_TIMEOUT_SECONDS
         self._verdict = Verdict()
         self._record_directory.mkdir(parents=True)
 
     def run_process_faults(self) -> Verdict:
         size = self._size
-        with Cluster(self._cluster_directory, size.set_count, size.mount_count) as cluster:
+        with self._create_cluster() as cluster:
             driver = FaultDriver(cluster, FaultLog(self._fault_path), self._seed, size.long_fault_seconds)
-            create_tree(cluster.mounts[0] / TREE_NAME, "driver")
+            self._create_trees(cluster)
             with self._record_with_status(cluster):
                 driver.run_faults(size.duration_seconds)
             self._verdict.figures["load_average"] = round(os.getloadavg()[0])
@@ -65,10 +70,10 @@ class LocalRun:
     def run_growth(self, kills_mounts: bool) -> Verdict:
         size = self._size
         self._maximum_duration_seconds += 2 * REBALANCE_TIMEOUT_SECONDS
-        with Cluster(self._cluster_directory, size.set_count, size.mount_count) as cluster:
+        with self._create_cluster() as cluster:
             driver = GrowthDriver(cluster, FaultLog(self._fault_path), self._seed, size.long_fault_seconds,
                                   self._verdict, kills_mounts)
-            create_tree(cluster.mounts[0] / TREE_NAME, "driver")
+            self._create_trees(cluster)
             try:
                 with self._record_with_status(cluster):
                     driver.run_growth()
@@ -121,6 +126,15 @@ class LocalRun:
                 self._verdict.require(False, "recovery", f"the run ended early: {error!r}")
         return self._check_record(cluster.find_crashes(), OUTAGE_TIMEOUT_SECONDS)
 
+    def _create_cluster(self) -> Cluster:
+        return Cluster(self._cluster_directory, self._size.set_count, self._size.mount_count,
+                       self._mount_options)
+
+    def _create_trees(self, cluster: Cluster) -> None:
+        create_tree(cluster.mounts[0] / TREE_NAME, "driver")
+        if self._uses_features:
+            create_projects(cluster)
+
     def _record_with_status(self, cluster: Cluster) -> AbstractContextManager[None]:
         status_command = make_recorder_command(
             "record-status", self._record_directory, self._maximum_duration_seconds, cluster.config,
@@ -130,12 +144,17 @@ class LocalRun:
     def _check_final_state(self, cluster: Cluster) -> None:
         read_back_tree(cluster.mounts[-1] / TREE_NAME, self._record_directory)
         cluster.wait_for_heal()
+        if self._uses_features:
+            check_usage(cluster, self._verdict)
+            self._trash_items = list_trash(cluster)
         self._check_fsck(run_mendfs("fsck", "--config", cluster.config, check=False, timeout_seconds=300))
 
     def _make_commands(self, mounts: Sequence[Path]) -> list[list[str]]:
         return [make_recorder_command(
             "record", self._record_directory, f"--clients={self._size.clients_per_mount}",
-            f"--seed={self._seed}", mount, get_recorder_id(index), self._maximum_duration_seconds)
+            f"--seed={self._seed}", f"--mount-options={self._mount_options}",
+            *(["--features"] if self._uses_features else []), mount, get_recorder_id(index),
+            self._maximum_duration_seconds)
             for index, mount in enumerate(mounts)]
 
     def _check_fsck(self, fsck: subprocess.CompletedProcess[str]) -> None:
@@ -145,5 +164,7 @@ class LocalRun:
         self._verdict.require(not crashes, "no_crash", f"see the logs {crashes}")
         self._verdict.figures["seed"] = self._seed
         calls = load_calls(self._record_directory.glob("*.calls"), clock_offset=0)
+        if self._trash_items is not None:
+            check_trash(calls, self._trash_items, self._verdict)
         return check_record(calls, load_faults(self._fault_path), self._size.asserts_latency, self._verdict,
                             outage_timeout)

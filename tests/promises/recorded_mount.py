@@ -2,24 +2,29 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from call_log import CallLog, get_time
-from payload import decode_cells, decode_payload, encode_payload
+from payload import INVALID_PREFIX, decode_cells, decode_payload, encode_payload
+from tree_layout import MAPPED_FILES, QUOTA_FILE
 
 ATOMIC_WRITE_BYTES = 1 << 20
 CELL_COUNT = 12
 LOG_RECORD_SIZE = 100
+PAGE_COPY_ATTEMPT_COUNT = 3
 UNPRIVILEGED_USER_ID = 65534
 
 
 def get_cell_size(path: str) -> int:
+    if path in MAPPED_FILES:
+        return mmap.PAGESIZE
     return 20_000 if path.endswith(".large.cells") else 700
 
 
@@ -40,28 +45,67 @@ def read_to_end(descriptor: int, first_read_size: int) -> bytes:
     return data
 
 
+def copy_pages(descriptor: int, mapping: mmap.mmap | None) -> list[str]:
+    """Copies the cells from `mapping`, or else by sendfile. A failed fault raises EIO, and no SIGBUS."""
+    size = CELL_COUNT * mmap.PAGESIZE
+    with open(os.memfd_create("pages"), "rb", buffering=0) as copy:
+        try:
+            copied_size = (os.sendfile(copy.fileno(), descriptor, 0, size) if mapping is None
+                           else os.write(copy.fileno(), mapping))
+        except OSError as error:
+            if error.errno != errno.EFAULT:
+                raise
+            copied_size = 0
+        if copied_size != size:
+            raise OSError(errno.EIO, f"copied {copied_size} of {size} bytes")
+        return decode_cells(os.pread(copy.fileno(), size, 0), mmap.PAGESIZE)
+
+
 @dataclass
 class OpenFile:
     descriptor: int
     path: str
     open_time: float
+    is_buffered: bool
+    has_failed_write: bool = False
+
+    def get_arguments(self) -> dict[str, object]:
+        """Returns what the record of a write or close says about the descriptor."""
+        return {"opened": self.open_time, **({"follows_failure": True} if self.has_failed_write else {})}
 
 
 class RecordedMount:
-    def __init__(self, log: CallLog, root_descriptor: int) -> None:
+    def __init__(self, log: CallLog, root_descriptor: int, mount_options: Collection[str] = ()) -> None:
         """A descriptor, unlike a path, cannot resolve to the directory under a detached mount."""
         self._record = log.record_call
         self._root = root_descriptor
+        self._mount_options = mount_options
 
     def open_file(self, operation: str, path: str, flags: int, **arguments: object) -> OpenFile:
         open_time = get_time()
+        if "cached_reads" in self._mount_options and flags & os.O_ACCMODE == os.O_RDONLY:
+            arguments["cached_since"] = open_time
         descriptor = self._record(operation, path, lambda: os.open(path, flags, 0o644, dir_fd=self._root),
                                   **arguments)
-        return OpenFile(descriptor, path, open_time)
+        return OpenFile(descriptor, path, open_time, "buffered_writes" in self._mount_options)
+
+    def _write_bytes(self, operation: str, file: OpenFile, data: bytes, offset: int | None, flushes: bool,
+                     **arguments: object) -> None:
+        """On a mount with `buffered_writes`, `flushes` makes the acknowledgment part of the recorded call."""
+        def write_and_flush() -> None:
+            try:
+                write_fully(file.descriptor, data, offset)
+                if flushes and file.is_buffered:
+                    os.close(os.dup(file.descriptor))
+            except OSError:
+                file.has_failed_write = file.is_buffered
+                raise
+
+        self._record(operation, file.path, write_and_flush, **file.get_arguments(), **arguments)
 
     def close_file(self, file: OpenFile) -> None:
         with suppress(OSError):
-            self._record("close", file.path, lambda: os.close(file.descriptor), opened=file.open_time)
+            self._record("close", file.path, lambda: os.close(file.descriptor), **file.get_arguments())
 
     @contextmanager
     def use_file(self, operation: str, path: str, flags: int, **arguments: object) -> Iterator[OpenFile]:
@@ -76,8 +120,22 @@ class RecordedMount:
         with self.use_file("create", path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, token=token) as file:
             for index in range(part_count):
                 part = data[size * index // part_count:size * (index + 1) // part_count]
-                self._record("write_frame", path, lambda: write_fully(file.descriptor, part), token=token,
-                             is_last=index == part_count - 1, byte_count=len(part), opened=file.open_time)
+                is_last = index == part_count - 1
+                self._write_bytes("write_frame", file, part, None, is_last, token=token, is_last=is_last,
+                                  byte_count=len(part))
+
+    def create_frame_with_table(self, path: str, size: int, piece_size: int) -> None:
+        """Like OpenEXR, it writes zeros in place of an offset table, the pieces, and then the table."""
+        data = encode_payload(path, size)
+        table_offset, table_end = 150, 700
+        draft = data[:table_offset] + bytes(table_end - table_offset) + data[table_end:]
+        with self.use_file("create", path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, token=path) as file:
+            for offset in range(0, size, piece_size):
+                piece = draft[offset:offset + piece_size]
+                self._write_bytes("write_frame", file, piece, None, False, token=path, is_last=False,
+                                  byte_count=len(piece))
+            self._write_bytes("write_frame", file, data[table_offset:table_end], table_offset, True,
+                              token=path, is_last=True, byte_count=table_end - table_offset)
 
     def read_frame(self, file: OpenFile, first_read_size: int = 8192) -> str:
         return self._record("read_frame", file.path,
@@ -93,9 +151,8 @@ class RecordedMount:
         cell_size = get_cell_size(file.path)
         data = b"".join(encode_payload(f"{token}@{index}", cell_size)
                         for index in range(first_index, first_index + count))
-        self._record("write_cells", file.path,
-                     lambda: write_fully(file.descriptor, data, first_index * cell_size),
-                     token=token, first_index=first_index, count=count, opened=file.open_time)
+        self._write_bytes("write_cells", file, data, first_index * cell_size, True, token=token,
+                          first_index=first_index, count=count)
 
     def truncate_cells(self, file: OpenFile, count: int) -> None:
         size = count * get_cell_size(file.path)
@@ -107,6 +164,42 @@ class RecordedMount:
         self._record("read_cells", file.path,
                      lambda: decode_cells(os.pread(file.descriptor, CELL_COUNT * size + 1, 0), size),
                      opened=file.open_time)
+
+    def map_cells(self, file: OpenFile) -> mmap.mmap:
+        """Extends the file to all its cells. No client shortens such a file."""
+        def extend_and_map() -> mmap.mmap:
+            os.ftruncate(file.descriptor, CELL_COUNT * mmap.PAGESIZE)
+            return mmap.mmap(file.descriptor, 0, prot=mmap.PROT_READ)
+
+        mappings: list[mmap.mmap] = []
+        self._record("map", file.path, lambda: mappings.append(extend_and_map()), opened=file.open_time)
+        return mappings[0]
+
+    def read_pages(self, file: OpenFile, mapping: mmap.mmap | None) -> None:
+        """Copying a page is not atomic, so a copy with a torn cell is repeated."""
+        def read_whole_cells() -> list[str]:
+            for _ in range(PAGE_COPY_ATTEMPT_COUNT):
+                cells = copy_pages(file.descriptor, mapping)
+                if not any(cell.startswith(INVALID_PREFIX) for cell in cells):
+                    break
+            return cells
+
+        self._record("read_cells", file.path, read_whole_cells, is_mapped=mapping is not None,
+                     opened=file.open_time)
+
+    def exceed_quota(self, directory: str, token: str, adds_file: bool) -> None:
+        """Adds a file or bytes to the project `directory`, which is at both of its limits."""
+        def add_file_or_bytes() -> None:
+            if adds_file:
+                os.mknod(f"{directory}/{token}", dir_fd=self._root)
+                return
+            descriptor = os.open(f"{directory}/{QUOTA_FILE}", os.O_WRONLY | os.O_APPEND, dir_fd=self._root)
+            try:
+                os.write(descriptor, token.encode())
+            finally:
+                os.close(descriptor)
+
+        self._record("exceed_quota", directory, add_file_or_bytes, adds_file=adds_file)
 
     def append_record(self, file: OpenFile, token: str) -> None:
         data = encode_payload(token, LOG_RECORD_SIZE)

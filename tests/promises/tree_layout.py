@@ -22,6 +22,12 @@ PRIVATE_LOCK_SUFFIX = ".private.cells"
 # Clients add and remove subdirectories of these, and hard links to that file.
 SUMMARY_DIRECTORIES = [f"summaries/{index}" for index in INDEXES]
 LINKED_FILE = "summaries/linked"
+# Files whose cells are pages that clients map, and files that they read through read-only descriptors.
+MAPPED_FILES = [f"idle/{index}.mapped.cells" for index in INDEXES]
+CACHED_FILES = [f"idle/{index}.cached.cells" for index in INDEXES]
+# A project beside the tree, whose only file uses up its quota.
+FULL_PROJECT = "full-project"
+QUOTA_FILE = "file"
 # Idle objects are read all the time but changed only in a window, so that leases and kernel caches form.
 IDLE_PERIOD_SECONDS = 4.5
 CHANGE_WINDOW_SECONDS = 0.3
