@@ -27,13 +27,15 @@ Task<> AskSetForMoves(ReplicaSet& set, uint64_t layout_version, SetProgress& pro
   });
 }
 
-// Each set continues at its past pace, and as many sets as now move at the same time.
+// Each set continues at its past pace, and as many sets as now move at the same time. The duration of an
+// obstacle is unknown, so there is no estimate while slots are blocked and none is being copied.
 std::optional<double> EstimateRebalanceSeconds(const std::vector<SetProgress>& sets) {
   double moved_count = 0;
   double moving_seconds = 0;
   double total_count = 0;
   double max_count = 0;
   double moving_set_count = 0;
+  bool has_blocked_slots = false;
   for (const SetProgress& set : sets) {
     if (!set.moves) continue;
     moved_count += set.moves->moved_slot_count;
@@ -41,8 +43,10 @@ std::optional<double> EstimateRebalanceSeconds(const std::vector<SetProgress>& s
     total_count += set.moves->slots_to_move;
     max_count = std::max<double>(max_count, set.moves->slots_to_move);
     moving_set_count += set.moves->moving_count > 0 ? 1 : 0;
+    has_blocked_slots |= !set.moves->blocked_slots.empty();
   }
-  if (moved_count == 0 || total_count == 0) return std::nullopt;
+  if (moved_count == 0 || total_count == 0 || (has_blocked_slots && moving_set_count == 0))
+    return std::nullopt;
   return std::max(max_count, total_count / std::max(1.0, moving_set_count)) * moving_seconds / moved_count;
 }
 
