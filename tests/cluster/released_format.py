@@ -2,10 +2,11 @@
 
 After a change of the disk or replica format, add a fixture and keep the old ones:
 
-    python3 tests/cluster/released_format.py tests/cluster/fixtures/format-N-spare-interrupted.tar.xz
+    cd tests/cluster && python3 released_format.py fixtures/release-X.Y.Z-grown-spare-interrupted.tar.xz
 """
 
 import os
+import shutil
 import stat
 import sys
 import tempfile
@@ -13,7 +14,7 @@ import time
 from pathlib import Path
 
 from interrupted_changes import start_interrupted_changes
-from local_cluster import Cluster, kill_processes, run_command, run_mendfs
+from local_cluster import Cluster, kill_processes, parse_report, run_command, run_mendfs, wait_until
 
 FRAME_COUNT = 300
 PIECE_COUNT = 100
@@ -21,6 +22,11 @@ PIECE_STRIDE = 1 << 30
 REPLACED_SERVER_INDEX = 4
 SPARE_INDEX = 9
 MISSED_FILE_COUNT = 40
+ADDED_SERVER_INDEXES = (10, 11, 12)
+GROWN_PIECE_COUNT = 300
+PROJECT_FILE_COUNT = 20
+PROJECT_MAX_BYTES = 10**12
+TRASH_SECONDS = 300_000_000
 MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
 
 
@@ -52,7 +58,7 @@ def write_owed_changes(root: Path) -> None:
 
 
 def check_tree(root: Path) -> None:
-    assert sorted(name for name in os.listdir(root) if name not in ("interrupted", "missed")) == [
+    assert sorted(name for name in os.listdir(root) if name not in ("interrupted", "missed", "show")) == [
         "fifo", "hard link", "large", "moved", "shot", "sparse", "symbolic link"]
     assert {path.name: path.read_bytes() for path in (root / "shot").iterdir()} == {
         f"{index}.exr": make_content(f"frame {index}", 100 + index)
@@ -84,8 +90,55 @@ def check_missed_files(directory: Path) -> None:
         str(index): make_content(f"missed {index}", 200) for index in range(MISSED_FILE_COUNT)}
 
 
+def list_pieces(label: str) -> list[bytes]:
+    return [make_content(f"{label} {index}", 8192) for index in range(GROWN_PIECE_COUNT)]
+
+
+def write_in_pieces(path: Path) -> None:
+    """Each write extends the file's last blob, up to 1 MiB."""
+    with open(path, "wb", buffering=0) as file:
+        for piece in list_pieces(path.name):
+            file.write(piece)
+
+
+def write_project(cluster: Cluster) -> None:
+    """Leaves /show with a quota, a file of grown blobs, and a tree and a replaced file in its trash."""
+    project = cluster.mounts[0] / "show"
+    (project / "removed").mkdir(parents=True)
+    for index in range(PROJECT_FILE_COUNT):
+        (project / "removed" / str(index)).write_bytes(make_content(f"removed {index}", 1000))
+    run_mendfs("project", "set", "--config", cluster.config, "/show", "--max-bytes", PROJECT_MAX_BYTES,
+               "--trash-seconds", TRASH_SECONDS, "--trash-replaced")
+    (project / "pieces").write_text("replaced")
+    write_in_pieces(project / "temporary")
+    (project / "temporary").rename(project / "pieces")
+    shutil.rmtree(project / "removed")
+
+
+def check_project(cluster: Cluster) -> None:
+    """Restores the content of the trash."""
+    project = cluster.mounts[0] / "show"
+    expected_files = {"pieces": b"".join(list_pieces("temporary")), "late": b"".join(list_pieces("late"))}
+    assert {path.name: path.read_bytes() for path in project.iterdir()} == expected_files
+    expected_usage = {
+        "used_bytes": sum(map(len, expected_files.values())), "file_count": len(expected_files),
+        "trash_file_count": PROJECT_FILE_COUNT + 1, "max_bytes": PROJECT_MAX_BYTES,
+        "trash_seconds": TRASH_SECONDS, "trash_replaced": True}
+
+    def has_expected_usage() -> bool:
+        result = run_mendfs("project", "usage", "--config", cluster.config, "/show", "--json", check=False)
+        return result.returncode == 0 and expected_usage.items() <= parse_report(result).items()
+
+    wait_until(has_expected_usage, f"the usage {expected_usage}")
+    run_mendfs("trash", "restore", "--config", cluster.config, "/show/removed")
+    assert {path.name: path.read_bytes() for path in (project / "removed").iterdir()} == {
+        str(index): make_content(f"removed {index}", 1000) for index in range(PROJECT_FILE_COUNT)}
+    run_mendfs("trash", "restore", "--config", cluster.config, "/show/pieces", "--to", "/show/replaced")
+    assert (project / "replaced").read_text() == "replaced"
+
+
 def write_fixture(archive: Path) -> None:
-    """Leaves rows in the index and in the log, a spare as a member, missed logs, and an unclean shutdown."""
+    """Leaves rows in the index and the log, a spare member, moved slots, missed logs and an unclean stop."""
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(Path(directory) / "cluster", set_count=3, mount_count=2)
         run_mendfs("cluster", "up", cluster.directory, "--sets", 3, "--spares", 1, "--mounts", 0)
@@ -93,10 +146,15 @@ def write_fixture(archive: Path) -> None:
         cluster.set_store_option("memory_bytes", 1 << 20)
         with cluster:
             write_tree(cluster.mounts[0])
+            write_project(cluster)
             run_mendfs("server", "replace", "--config", cluster.config, "--index", REPLACED_SERVER_INDEX)
             cluster.wait_for_heal()
             process_ids = cluster.list_process_ids() + [cluster.get_process_id("server", SPARE_INDEX)]
-            kill_processes([process_ids.pop(index) for index in (8, 5, 2)])
+            cluster.add_set()
+            cluster.wait_for_rebalance()
+            process_ids += [cluster.get_process_id("server", index) for index in ADDED_SERVER_INDEXES]
+            kill_processes([process_ids.pop(index) for index in (-1, 8, 5, 2)])
+            write_in_pieces(cluster.mounts[0] / "show" / "late")
             write_owed_changes(cluster.mounts[0])
             write_missed_files(cluster.mounts[0] / "missed")
             time.sleep(5)  # The digests move these records to the missed logs.

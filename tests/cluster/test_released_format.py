@@ -11,12 +11,28 @@ import pytest
 from interrupted_changes import check_interrupted_changes
 from local_cluster import Cluster, run_command, run_mendfs, wait_until
 from operator_support import get_status
-from released_format import (FRAME_COUNT, PIECE_STRIDE, REPLACED_SERVER_INDEX, SPARE_INDEX,
-                             check_missed_files, check_tree, make_content, write_owed_changes, write_tree)
+from released_format import (ADDED_SERVER_INDEXES, FRAME_COUNT, PIECE_STRIDE, REPLACED_SERVER_INDEX,
+                             SPARE_INDEX, check_missed_files, check_project, check_tree, make_content,
+                             write_owed_changes, write_tree)
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 SET_COUNTS = {"format-1": 1, "format-2": 1, "format-2-interrupted": 3, "format-3-interrupted": 3,
-              "format-3-spare-interrupted": 3, "release-0.2.2-spare-interrupted": 3}
+              "format-3-spare-interrupted": 3, "release-0.2.2-spare-interrupted": 3,
+              "release-0.3.0-grown-spare-interrupted": 3}
+SLOT_COUNT = 16384
+
+
+def start_grown_servers(cluster, member_count):
+    """An adopted member of a grown cluster serves no slot until it has asked all other sets."""
+    def count_serving_members():
+        return sum("the gates of this set agree" in text for text in cluster.read_logs().values())
+
+    try:
+        run_mendfs("cluster", "up", cluster.directory, "--mounts", 0)
+        wait_until(lambda: count_serving_members() == member_count, "each member has checked its gates")
+    except BaseException:
+        cluster.stop()
+        raise
 
 
 def change_stored_files(root):
@@ -43,8 +59,8 @@ def change_stored_files(root):
     assert os.listdir(root) == []
 
 
-@pytest.mark.quick
-@pytest.mark.parametrize("fixture_name", SET_COUNTS)
+@pytest.mark.parametrize("fixture_name", [
+    pytest.param(name, marks=() if "grown" in name else pytest.mark.quick) for name in SET_COUNTS])
 def test_released_format_opens(work_directory, fixture_name):
     run_command("tar", "--extract", "--file", FIXTURE_DIRECTORY / f"{fixture_name}.tar.xz",
                 "--directory", work_directory)
@@ -54,15 +70,19 @@ def test_released_format_opens(work_directory, fixture_name):
     cluster = Cluster(work_directory, SET_COUNTS[fixture_name])
     root = cluster.mounts[0]
     has_spare = "spare" in fixture_name
-    for server_index in range(cluster.server_count + has_spare):
+    has_grown = "grown" in fixture_name
+    set_count = cluster.set_count + has_grown
+    for server_index in range(3 * set_count + has_spare):
         run_mendfs("server", "adopt", "--config", cluster.config, "--index", server_index)
+    if has_grown:
+        start_grown_servers(cluster, 3 * set_count)
     with cluster:
         check_tree(root)
         if fixture_name.endswith("interrupted"):
             check_interrupted_changes(root / "interrupted")
         # An adopted set deletes no file until `repair`, which must find nothing.
         wait_until(lambda: sum("mendfs repair" in note for note in get_status(cluster)["notes"])
-                   == cluster.set_count, "each set awaits `repair`")
+                   == set_count, "each set awaits `repair`")
         assert run_mendfs("repair", "--config", cluster.config).stdout == "Repaired 0 problems.\n"
         cluster.check_consistency()
         with cluster.kill_temporarily(0):
@@ -71,8 +91,13 @@ def test_released_format_opens(work_directory, fixture_name):
             assert get_status(cluster)["servers"][REPLACED_SERVER_INDEX]["index"] == SPARE_INDEX
             cluster.wait_for_heal()
             # Each quorum then needs the member that had missed the files, and one needs the spare.
-            with cluster.kill_temporarily(0, 3, 6):
+            with cluster.kill_temporarily(0, 3, 6, *ADDED_SERVER_INDEXES[:has_grown]):
                 check_missed_files(root / "missed")
+        if has_grown:
+            cluster.wait_for_heal()
+            slot_counts = [row["slot_count"] for row in cluster.get_rebalance_status()["sets"]]
+            assert slot_counts == [SLOT_COUNT // set_count] * set_count
+            check_project(cluster)
         change_stored_files(root)
         write_tree(root)
         write_owed_changes(root)
