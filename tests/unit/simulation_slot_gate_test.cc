@@ -217,6 +217,26 @@ TEST_F(SimulatedGateTest, SlotIsServedAfterItsArrivalIsLost) {
   Run(scenario());
 }
 
+TEST_F(SimulatedGateTest, BackupFromBeforeTheFirstLayoutServesNoSlotUntilTheOtherSetsAnswer) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    file_id_ = co_await MakeFile(FindLocation(kSource), "old");
+    slot_ = GetSlot(MakeInodeKey(file_id_));
+    EXPECT_EQ(slot_ % 3, kSource);
+    co_await BackUpSet(kSource);
+    co_await MoveSlot();
+    co_await OverwriteFile(session_);
+    EXPECT_TRUE(co_await WaitForMoves(session_));
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    co_await RestoreSet(kSource);
+    EXPECT_EQ(co_await ReadFile(AddOutdatedClient()), "error");
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Sleep(15s);
+    EXPECT_EQ(co_await ReadFile(AddOutdatedClient()), "new");
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
 TEST_F(SimulatedGateTest, SourceTakesBackAnUnreleasedSlotWhoseArrivalIsLost) {
   const auto scenario = [&]() -> Task<> {
     co_await BackUpSet(kDestination);

@@ -228,15 +228,8 @@ bool HasGrown(HealContext& context) {
          cluster.GetSlotMap().GetVersion() > 0 || !context.replica.gates.GetStored().empty();
 }
 
-}  // namespace
-
-Task<> RecoverGates(HealContext& context) {
+Task<> VerifyGates(HealContext& context) {
   Replica& replica = context.replica;
-  const ReplicaMetadata& metadata = replica.identity.GetMetadata();
-  const auto awaits_repair = [&] { return metadata.needs_repair_mark || AwaitsRepair(metadata.membership); };
-  // A backup may precede the first layout.
-  while (awaits_repair() && !HasGrown(context)) co_await context.GetCluster().map_changed.Wait();
-  if (!awaits_repair() || !IsEnabled(SafetyRule::kRecoveredSetChecksGates)) co_return;
   replica.gates.SetUnverified(true);
   spdlog::info("this set awaits `repair`, so this server serves no slot until it has asked all other sets");
   for (std::string logged_cause;;) {
@@ -248,6 +241,21 @@ Task<> RecoverGates(HealContext& context) {
   }
   replica.gates.SetUnverified(false);
   spdlog::info("the gates of this set agree with the other sets");
+}
+
+}  // namespace
+
+Task<> RecoverGates(HealContext& context) {
+  const ReplicaMetadata& metadata = context.replica.identity.GetMetadata();
+  const auto awaits_repair = [&] { return metadata.needs_repair_mark || AwaitsRepair(metadata.membership); };
+  if (!IsEnabled(SafetyRule::kRecoveredSetChecksGates)) co_return;
+  // An adopted backup and its configuration may precede the first layout, which the other sets have.
+  if (awaits_repair() && !HasGrown(context) && !metadata.adoptions.empty() &&
+      context.GetCluster().GetSetCount() > 1)
+    co_await VerifyGates(context);
+  // If they have all been restored too, only an added set can reveal it.
+  while (awaits_repair() && !HasGrown(context)) co_await context.GetCluster().map_changed.Wait();
+  if (awaits_repair()) co_await VerifyGates(context);
 }
 
 }  // namespace mendfs

@@ -1,6 +1,7 @@
 // `server recover` and `server adopt` can return a gate to an earlier state, which would give its slot two
 // owners or none. A replica that starts while its set awaits `repair` therefore serves no slot of a grown
-// cluster until it has compared the set's gates with the slot maps of all other sets.
+// cluster until it has compared the set's gates with the slot maps of all other sets. After an adoption it
+// does so in any cluster, because a backup may precede the growth.
 #pragma once
 
 #include "server/heal/heal_context.h"
