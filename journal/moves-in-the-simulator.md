@@ -43,6 +43,8 @@ A seed's schedule changes with the code, so these numbers no longer reproduce th
   The rest need two faults within one seal. Scripted tests remove them.
 - **Faults at the pace of `run` would meet moves.** 10,000 nearly empty slots move in under 10 s, so only 3 of 7 faults did. The next fault now follows a number of moved slots.
 - **A release takes seconds.** With killed mounts, 9 slots waited for the reports of dead clients to expire. They had not after 18 minutes of faults, which restarted all servers every few minutes, and did 5.5 minutes after the last fault. The faults now end ten after the last move, and the small run kills no mount.
+  A replica keeps a client's silence only in memory, so a restart begins the count again. Storing it would need a clock that only runs while the client could have reported, and an early expiry deletes an open file, so it stays a known issue.
+  `rebalance status` said "about 0 s left" throughout, because it multiplied the 9 slots by the past pace. It now gives no time while slots are blocked and none is being copied.
 - **Balance is a count of slots.** The scenario first filled the cluster from 20 directories with a Zipf distribution, and one set was 30% off with equal counts. The planner now weighs bytes, and the scenario writes equal directories and judges bytes.
 
 ## The last search before `89dac2eb`

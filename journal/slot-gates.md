@@ -38,7 +38,23 @@ If the set has lost an arrival, a source that has not released the slot has all 
 A recovered destination may keep its orphans for ever, because the source has ended the grace period in the lost state. Clearing the flag unconditionally would expose the open files of a client that has not noticed the move,
 so the replica asks the source whether it still has reports in the slot.
 
-**Limits.** The replica waits for a quorum of every other set. A backup from before the first `set add` shows no sign of growth, so it needs the configuration that lists the added sets; with an older one it serves until a peer sends it the layout.
+**Limits.** The replica waits for a quorum of every other set. A backup from before the first `set add` is the subject of the next section.
+
+## A backup from before the growth
+
+Such a backup shows no sign of growth, and neither does the configuration of its time. The replica used to serve until a peer sent it the layout. On real processes that took 2 and 9 s, in which a client with
+the old file read the old version of 10 files of 20, although the added set had the acknowledged one. A write in that time would be erased with the slot.
+
+| option | result |
+|---|---|
+| Wait one round of the gossip at the start. | Rejected. A round takes 5 s for each server, and the added sets may be down. |
+| Ask all other sets after every recovery. | Rejected. `server recover` starts from a survivor that has voted in each move of its set, so only an adopted copy can precede the growth. One set's outage would stop every recovered one. |
+| Keep waiting for a first layout after `repair`, and compare the gates then. | Rejected. The first ordinary `set add` after a recovery would stop the set until the new servers run. |
+| **After an adoption, ask all other sets of the file.** | Chosen. With three sets, the last server served 0.42 s after the last vote, in three runs at a load average of 160. An adopted set now needs a quorum of every other set for its start, as `repair` does. |
+
+**What no algorithm can detect.** Let every set of the old file return to its backup, and let its servers and a client start with that file. In one run the cluster has grown since the backup, and the messages of the added sets
+are delayed. In the other it has never grown. The disks, the files and the messages that the restored servers get are the same in both, and they have no address of an added server to ask. In the second run the restoration must
+end with a working cluster, so they serve the backup's version, and they do the same in the first. The current configuration tells the two apart. If `repair` ends before the layout arrives, the gates are not compared at all.
 
 ## What failed
 
