@@ -177,6 +177,7 @@ The proof does not exclude a remedy for a bounded T. The present one covers a RE
 | case | proof |
 |---|---|
 | A caught signal does not end `sendfile` in an outage, if the mount cannot inspect the caller | `filemap_splice_read` waits for a page, not for a request. Only `/proc` shows the signal. |
+| `fgetxattr` returns an ACL from before another mount's change | The kernel answers from its ACL cache without checking a timeout. See [ACLs](acls.md#what-stays-stale). |
 | Callers hang if the mount and its notifier are killed together | The notifier's thread waits uninterruptibly inside a write to the device, which keeps the connection alive. A third process can be killed with them. The notifier now has its own session, so a signal to a process group no longer does that. |
 
 The only complete measure for mappings is to refuse shared ones, as Linux 6.1 does. That was rejected: mold, SQLite's WAL mode, LMDB and `numpy.memmap` then fail.

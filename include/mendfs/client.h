@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "mendfs/acl.h"
 #include "mendfs/operation.h"
 #include "mendfs/result.h"
 #include "mendfs/types.h"
@@ -121,6 +122,10 @@ class BasicClient {
   Reply<Attributes> SetAttributes(FileHandle file, AttributeChanges changes) const;
   Reply<Attributes> Truncate(std::string path, uint64_t size) const;
   Reply<Attributes> Truncate(FileHandle file, uint64_t size) const;
+  // Returns an empty ACL if the file has none, which for kAccess means that its mode alone decides.
+  Reply<Acl> GetAcl(std::string path, AclType type) const;
+  // Takes the entries in any order. An empty ACL removes it. An access ACL also sets the permission bits.
+  Reply<void> SetAcl(std::string path, AclType type, Acl acl) const;
 
   Reply<void> Unlink(std::string path) const;
   Reply<void> Rename(std::string source, std::string destination,

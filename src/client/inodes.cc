@@ -1,6 +1,7 @@
 #include "client/inodes.h"
 
 #include "client/transaction/materialize.h"
+#include "protocol/stored_acl.h"
 
 namespace mendfs {
 namespace {
@@ -102,7 +103,8 @@ Attributes MakeAttributes(FileId file_id, const Inode& inode) {
           .device = inode.device,
           .access_time = inode.access_time,
           .modification_time = inode.modification_time,
-          .change_time = inode.change_time};
+          .change_time = inode.change_time,
+          .acl_hash = ComputeAclHash(inode.extended_attributes)};
 }
 
 void CopyInodeAttributes(const Inode& source, Inode& inode) {

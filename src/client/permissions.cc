@@ -1,5 +1,7 @@
 #include "client/permissions.h"
 
+#include "protocol/stored_acl.h"
+
 namespace mendfs {
 namespace {
 
@@ -14,9 +16,30 @@ std::optional<bool> FindMembership(const Credentials& credentials, uint32_t grou
   return credentials.has_supplementary_group && credentials.has_supplementary_group(group_id);
 }
 
+// For a caller other than the owner.
+bool IsGrantedByAcl(const Credentials& credentials, const Inode& inode, const Acl& acl, uint32_t mask) {
+  const bool is_within_acl_mask = (inode.mode >> kGroupShift & mask) == mask;
+  bool may_match_group = false;
+  for (const auto& [tag, permissions, id] : acl) {
+    const bool is_granted = (permissions & mask) == mask;
+    if (tag == AclTag::kUser && id == credentials.user_id) return is_granted && is_within_acl_mask;
+    if (tag == AclTag::kOther) return is_granted && !may_match_group;
+    if (tag != AclTag::kOwningGroup && tag != AclTag::kGroup) continue;
+    const std::optional<bool> is_member =
+        FindMembership(credentials, tag == AclTag::kGroup ? id : inode.group_id);
+    if (is_member == true && is_granted) return is_within_acl_mask;
+    may_match_group |= is_member != false;
+  }
+  return false;
+}
+
 bool IsGrantedByMode(const Credentials& credentials, const Inode& inode, uint32_t mask) {
   const auto is_granted = [&](unsigned shift) { return (inode.mode >> shift & mask) == mask; };
   if (credentials.user_id == inode.user_id) return is_granted(kOwnerShift);
+  // Linux ignores an ACL whose mask is empty.
+  if (const std::string* bytes = FindEncodedAcl(inode.extended_attributes, AclType::kAccess);
+      bytes != nullptr && (inode.mode & S_IRWXG) != 0)
+    return IsGrantedByAcl(credentials, inode, DecodeAcl(*bytes).value_or(Acl()), mask);
   if (is_granted(kGroupShift) == is_granted(kOtherShift)) return is_granted(kOtherShift);
   const std::optional<bool> is_member = FindMembership(credentials, inode.group_id);
   return is_member.has_value() && is_granted(*is_member ? kGroupShift : kOtherShift);
@@ -39,7 +62,26 @@ std::optional<bool> MayKeepSetgidOfNewFile(const Credentials& credentials, const
   return !may_keep && WasCheckedByKernel(credentials, directory) ? true : may_keep;
 }
 
+// The default ACL of `directory` takes the place of the umask.
+void InheritAcls(const Inode& directory, uint32_t umask, Inode& inode) {
+  if (S_ISLNK(inode.mode)) return;
+  const Acl acl = LoadAcl(directory.extended_attributes, AclType::kDefault).value_or(Acl());
+  if (acl.empty()) {
+    inode.mode &= ~(umask & ACCESSPERMS);
+    return;
+  }
+  const uint32_t requested_mode = inode.mode;
+  StoreAccessAcl(inode, acl);
+  inode.mode &= requested_mode;
+  ApplyModeToAcl(inode.mode, inode.extended_attributes);
+  if (S_ISDIR(inode.mode)) StoreAcl(inode.extended_attributes, AclType::kDefault, acl);
+}
+
 }  // namespace
+
+Permissions GetPermissions(const Inode& inode) {
+  return {inode.mode, inode.user_id, inode.group_id, ComputeAclHash(inode.extended_attributes)};
+}
 
 bool IsGroupMember(const Credentials& credentials, uint32_t group_id) {
   return FindMembership(credentials, group_id).value_or(false);
@@ -65,6 +107,12 @@ tl::unexpected<Error> RefuseUnknownCaller(const Permissions& file) {
 bool WasCheckedByKernel(const Credentials& credentials, const Inode& inode) {
   return credentials.caller != nullptr && credentials.accepts_kernel_check &&
          credentials.caller->WasCheckedAgainst(GetPermissions(inode));
+}
+
+bool WasOwnerCheckedByKernel(const Credentials& credentials, const Inode& inode) {
+  return WasCheckedByKernel(credentials, inode) ||
+         (credentials.caller != nullptr && credentials.accepts_kernel_check &&
+          credentials.caller->ReliesOnOwnerCheck(GetPermissions(inode)));
 }
 
 bool IsOwnerOrCapable(const Credentials& credentials, const Inode& inode) {
@@ -118,18 +166,21 @@ Result<> CheckNewMode(const Credentials& credentials, const Inode& directory, ui
   return {};
 }
 
-Inode MakeInode(const Credentials& credentials, const Inode& directory, uint32_t mode, WallTime time) {
+Inode MakeInode(const Credentials& credentials, const Inode& directory, uint32_t mode, uint32_t umask,
+                WallTime time) {
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
   if (inherits_group && S_ISDIR(mode)) mode |= S_ISGID;
   if (MayKeepSetgidOfNewFile(credentials, directory, mode) != true) mode &= ~static_cast<uint32_t>(S_ISGID);
-  return {.mode = mode,
-          .user_id = credentials.user_id,
-          .group_id = inherits_group ? directory.group_id : credentials.group_id,
-          .access_time = time,
-          .modification_time = time,
-          .change_time = time,
-          .summary = S_ISDIR(mode) ? std::optional(DirectorySummary{.is_complete = true}) : std::nullopt,
-          .project_id = directory.project_id};
+  Inode inode{.mode = mode,
+              .user_id = credentials.user_id,
+              .group_id = inherits_group ? directory.group_id : credentials.group_id,
+              .access_time = time,
+              .modification_time = time,
+              .change_time = time,
+              .summary = S_ISDIR(mode) ? std::optional(DirectorySummary{.is_complete = true}) : std::nullopt,
+              .project_id = directory.project_id};
+  InheritAcls(directory, umask, inode);
+  return inode;
 }
 
 }  // namespace mendfs

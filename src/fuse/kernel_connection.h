@@ -33,8 +33,9 @@ class KernelConnection {
   Result<ReceiveOutcome> ReceiveRequest();
 
  private:
-  explicit KernelConnection(fuse_session* session) : session_(session) {}
+  KernelConnection(const Adapter& adapter, fuse_session* session) : adapter_(adapter), session_(session) {}
 
+  const Adapter& adapter_;
   fuse_session* session_;
   fuse_buf buffer_ = {};
   std::filesystem::path mount_point_;

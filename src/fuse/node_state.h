@@ -141,6 +141,12 @@ struct NodeState {
   TimePoint permissions_current_time = TimePoint::min();
   TimePoint owner_current_time = TimePoint::min();  // The same for the owner and the group alone.
   bool has_new_group = false;  // The changes that `owner_current_time` covers include the group.
+  // See kernel_acls.h.
+  std::optional<uint64_t> acl_hash;                      // Of the latest reply.
+  std::unique_ptr<std::vector<ExtendedAttribute>> acls;  // Those with `acl_hash`, once the kernel has asked.
+  // Set while the kernel may cache other ACLs. It has dropped them before a GETATTR that arrives after this
+  // time.
+  std::optional<TimePoint> acl_current_time;
   TimePoint attribute_expiry = TimePoint::min();  // Of the kernel's cached attributes. See call_age.h.
   TimePoint refusal_time = TimePoint::min();      // Of the latest request that an outage ended.
   // Of a directory: the same for the files that its names stand for. The flag is a change that has no time

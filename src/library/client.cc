@@ -45,6 +45,7 @@ Result<T> Operation<T>::Wait() && {
 }
 
 template class Operation<void>;
+template class Operation<Acl>;
 template class Operation<Attributes>;
 template class Operation<FileHandle>;
 template class Operation<std::string>;
@@ -196,6 +197,16 @@ Reply<Attributes> BasicClient<Reply>::Truncate(std::string path, uint64_t size) 
 template <template <typename> class Reply>
 Reply<Attributes> BasicClient<Reply>::Truncate(FileHandle file, uint64_t size) const {
   return SetAttributes(std::move(file), {.size = size});
+}
+
+template <template <typename> class Reply>
+Reply<Acl> BasicClient<Reply>::GetAcl(std::string path, AclType type) const {
+  return MakeReply<Reply>(session_, library::GetPathAcl, std::move(path), type);
+}
+
+template <template <typename> class Reply>
+Reply<void> BasicClient<Reply>::SetAcl(std::string path, AclType type, Acl acl) const {
+  return MakeReply<Reply>(session_, library::SetPathAcl, std::move(path), type, std::move(acl));
 }
 
 template <template <typename> class Reply>

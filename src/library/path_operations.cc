@@ -6,11 +6,14 @@
 #include <iterator>
 #include <type_traits>
 
+#include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/operations.h"
+#include "client/operations/acls.h"
 #include "client/operations/set_attributes.h"
 #include "client/stale_names.h"
 #include "library/file_operations.h"
+#include "protocol/stored_acl.h"
 
 namespace mendfs::library {
 namespace {
@@ -268,6 +271,22 @@ Task<Result<Attributes>> SetPathAttributes(const ClientCall& call, std::string p
           co_return co_await SetAttributesAndGetTimes(session, call.credentials, entry.file_id, changes);
         co_return co_await SetAttributes(session, call.credentials, entry.file_id, changes);
       });
+}
+
+Task<Result<Acl>> GetPathAcl(const ClientCall& call, std::string path, AclType type) {
+  co_return co_await ApplyToPath(
+      call, path, SymlinkMode::kFollow, [&](const DirectoryEntry& entry) -> Task<Result<Acl>> {
+        CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(call.GetSession(), entry.file_id));
+        co_return LoadAcl(inode->extended_attributes, type);
+      });
+}
+
+Task<Result<>> SetPathAcl(const ClientCall& call, std::string path, AclType type, Acl acl) {
+  std::ranges::sort(acl, {},
+                    [](const AclEntry& entry) { return std::tuple(entry.tag, entry.id, entry.permissions); });
+  co_return co_await ApplyToPath(call, path, SymlinkMode::kFollow, [&](const DirectoryEntry& entry) {
+    return SetAcl(call.GetSession(), call.credentials, entry.file_id, type, acl);
+  });
 }
 
 Task<Result<Attributes>> CreatePath(const ClientCall& call, std::string path, NewFile file) {

@@ -19,6 +19,8 @@ Task<Result<Attributes>> PublishStream(const ClientCall& call, std::string path,
 Task<Result<Attributes>> StatPath(const ClientCall& call, std::string path, SymlinkMode mode);
 Task<Result<Attributes>> SetPathAttributes(const ClientCall& call, std::string path, AttributeChanges changes,
                                            SymlinkMode mode);
+Task<Result<Acl>> GetPathAcl(const ClientCall& call, std::string path, AclType type);
+Task<Result<>> SetPathAcl(const ClientCall& call, std::string path, AclType type, Acl acl);
 Task<Result<Attributes>> CreatePath(const ClientCall& call, std::string path, NewFile file);
 Task<Result<Attributes>> LinkPath(const ClientCall& call, std::string existing_path, std::string new_path);
 Task<Result<>> UnlinkPath(const ClientCall& call, std::string path);

@@ -5,6 +5,7 @@
 
 #include "protocol/limits.h"
 #include "protocol/shard_summary.h"
+#include "protocol/stored_acl.h"
 
 namespace mendfs {
 namespace {
@@ -55,6 +56,17 @@ Result<> CheckLockHolders(const LockHolders& holders) {
 
 bool HasBlobs(const ExtentMap& map) { return !map.pages.empty() || !map.edits.empty(); }
 
+Result<> CheckStoredAcl(const Inode& inode, const ExtendedAttribute& attribute) {
+  const std::optional<AclType> type = FindAclType(attribute.name);
+  if (!type) return {};
+  ASSIGN_OR_RETURN(const Acl acl, DecodeAcl(attribute.value));
+  RETURN_IF_ERROR(
+      Require(!acl.empty() && !S_ISLNK(inode.mode), "it has an empty ACL, or is a symbolic link with one"));
+  if (type == AclType::kDefault)
+    return Require(S_ISDIR(inode.mode), "it has a default ACL and is not a directory");
+  return Require(ApplyAclToMode(acl, inode.mode) == inode.mode, "its mode differs from its access ACL");
+}
+
 Result<> CheckInode(const Inode& inode) {
   RETURN_IF_ERROR(CheckFileMode(inode.mode));
   RETURN_IF_ERROR(CheckUnknownFields(inode));
@@ -71,8 +83,10 @@ Result<> CheckInode(const Inode& inode) {
                       ? CheckSymlinkTarget(inode.symlink_target)
                       : Require(inode.symlink_target.empty(), "it has a target and is not a symbolic link"));
   RETURN_IF_ERROR(CheckAttributeBytes(inode.extended_attributes));
-  for (const ExtendedAttribute& attribute : inode.extended_attributes)
+  for (const ExtendedAttribute& attribute : inode.extended_attributes) {
     RETURN_IF_ERROR(Require(CheckAttributeName(attribute.name).has_value(), "an attribute name is invalid"));
+    RETURN_IF_ERROR(CheckStoredAcl(inode, attribute));
+  }
   if (inode.summary) RETURN_IF_ERROR(CheckUnknownFields(*inode.summary));
   RETURN_IF_ERROR(Require(AreValidShardStates(inode.overridden_shards) &&
                               (!inode.summary || AreValidShardStates(inode.summary->shards)),
@@ -167,6 +181,7 @@ Result<> CheckSymlinkTarget(std::string_view target) {
 }
 
 Result<> CheckAttributeName(std::string_view name) {
+  if (FindAclType(name)) return {};
   if (!name.starts_with("user.") && !IsTrustedAttributeName(name)) return MakeError(EOPNOTSUPP);
   if (name.size() > kMaxNameBytes) return MakeError(ERANGE);
   const bool has_suffix = name.find('.') + 1 < name.size();

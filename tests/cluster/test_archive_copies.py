@@ -7,12 +7,12 @@ import re
 import shutil
 import socket
 import stat
-import struct
 import subprocess
 from pathlib import Path
 
 import pytest
 
+from acl_support import ACCESS_ACL, DEFAULT_ACL, get_acl, set_acl
 from local_cluster import MENDFS_BINARY, get_error_code, parse_report, run_command, run_until_exit, wait_until
 from operator_support import run_on_cluster
 from posix_support import MIB, switch_user
@@ -257,17 +257,51 @@ def test_copy_of_an_ordinary_user_grants_no_further_access(copier):
     assert descriptions[Path("read-only/own")][5] == {"user.a": b"2"}
 
 
-@pytest.mark.parametrize("named_bits, group_bits, other_bits, expected_mode",
-                         [(6, 0, 0, 0o600), (0, 6, 4, 0o600), (6, 4, 4, 0o644)])
-def test_import_of_an_acl_does_not_widen_access(cluster, work_directory, named_bits, group_bits, other_bits,
-                                                expected_mode):
-    no_id = 0xFFFFFFFF
-    entries = [(0x01, 6, no_id), (0x02, named_bits, USER_ID), (0x04, group_bits, no_id), (0x10, 6, no_id),
-               (0x20, other_bits, no_id)]
+def test_acls_are_copied_and_updated_and_none_is_inherited(copier):
+    acl, other_acl = (f"u::r-x,u:{user_id}:rwx,g::---,m::rwx,o::---" for user_id in (USER_ID, OTHER_ID))
+    source = copier.source
+    (source / "shot").mkdir()
+    for name in ("shot/plain", "shot/frame", "shot/other"):
+        (source / name).write_text("pixels")
+    os.mkfifo(source / "shot/fifo")
+    for name in ("shot", "shot/frame", "shot/other", "shot/fifo"):
+        set_acl(source / name, acl)
+    set_acl(source / "shot", other_acl, DEFAULT_ACL)
+    set_acl(copier.destination.parent, acl, DEFAULT_ACL)
+    copier.copy()
+    copier.check_copy()
+    assert get_acl(copier.destination / "shot/frame") == acl
+    assert copier.copy() == (0, 0, 4)
+    set_acl(source / "shot/frame", other_acl)
+    set_acl(source / "shot/plain", acl)
+    os.removexattr(source / "shot/other", ACCESS_ACL)
+    os.removexattr(source / "shot", DEFAULT_ACL)
+    assert copier.copy() == (0, 3, 1)
+    copier.check_copy()
+
+
+def test_user_copies_acls_without_widening_access_for_a_new_group(copier):
+    (copier.source / "shot").mkdir()
+    frame = copier.source / "shot/frame"
+    frame.write_text("pixels")
+    os.setxattr(frame, "user.camera", b"A")
+    for path in (copier.source / "shot", frame):
+        set_acl(path, f"u::r-x,u:{USER_ID}:r-x,g::rwx,m::rwx,o::--x")
+    assert copier.copy_as_user().returncode == 0
+    for name in ("shot", "shot/frame"):
+        assert get_acl(copier.destination / name) == f"u::r-x,u:{USER_ID}:r-x,g::--x,m::rwx,o::--x"
+    assert os.getxattr(copier.destination / "shot/frame", "user.camera") == b"A"
+    assert parse_counts(copier.copy_as_user()) == (0, 0, 1)
+
+
+@pytest.mark.parametrize("named_bits, group_bits, other_bits, expected_mode", [
+    ("rw-", "---", "---", 0o600), ("---", "rw-", "r--", 0o600), ("rw-", "r--", "r--", 0o644)])
+def test_import_of_an_oversized_acl_does_not_widen_access(cluster, work_directory, named_bits, group_bits,
+                                                          other_bits, expected_mode):
+    user_entries = ",".join(f"u:{10000 + index}:{named_bits}" for index in range(247))
     source = work_directory / "frame"
     source.write_text("pixels")
-    os.setxattr(source, "system.posix_acl_access",
-                struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries))
+    set_acl(source, f"u::rw-,{user_entries},g::{group_bits},m::rw-,o::{other_bits}")
     result = run_on_cluster(cluster, "put", "-a", source, "/", check=False)
     assert result.returncode == 1 and "system.posix_acl_access" in result.stderr
     assert stat.S_IMODE((cluster.mounts[0] / "frame").stat().st_mode) == expected_mode

@@ -26,7 +26,7 @@ def start_scenario(cluster, scenario):
 
 @pytest.mark.parametrize("scenario", ["identity", "fork", "queued_writes", "queued_publishes",
                                       "queued_renames", "queued_links", "memory_limit", "descriptor_limit",
-                                      "special_attributes", "local_calls"])
+                                      "special_attributes", "acls", "local_calls"])
 def test_scenario_has_no_failed_call(start_cluster, scenario):
     assert run_command(PROGRAM, start_cluster(1, 0).config, scenario, timeout_seconds=240).stdout[:200] == ""
 

@@ -47,7 +47,7 @@ def test_extended_attribute_errors(directories):
         os.removexattr(path, "user.absent")
     with expect_errno(errno.ENOSPC):
         os.setxattr(path, "user.second", b"v" * 3000)
-    for name in ("system.posix_acl_access", "security.capability", "unknown.name"):
+    for name in ("system.nfs4_acl", "security.capability", "unknown.name"):
         with expect_errno(errno.EOPNOTSUPP):
             os.getxattr(path, name)
     assert os.listxattr(path) == ["user.present"]

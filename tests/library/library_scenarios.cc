@@ -1,8 +1,11 @@
 // Programs that use the library. tests/cluster/test_library_programs.py runs them: library_scenarios CONFIG
 // SCENARIO.
+#include <grp.h>
 #include <openssl/crypto.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -11,11 +14,13 @@
 #include <latch>
 #include <map>
 #include <optional>
+#include <random>
 #include <thread>
 #include <vector>
 
 #include "base/result.h"
 #include "mendfs/blocking_client.h"
+#include "protocol/stored_acl.h"
 
 namespace mendfs {
 namespace {
@@ -128,6 +133,80 @@ void SetSpecialAttributes(const char* config_path) {
       HasErrorCode(client.SetAttributes("/link", {.mode = 0600}, SymlinkMode::kNoFollow), EOPNOTSUPP));
 }
 
+Acl ChooseAcl(std::mt19937& generator) {
+  Acl acl;
+  const auto add_entry = [&](AclTag tag, uint32_t id = kNoAclId) {
+    acl.push_back({tag, static_cast<uint32_t>(generator() % 8), id});
+  };
+  const auto add_named_entries = [&](AclTag tag) {
+    for (uint32_t id = kUserId; id < kUserId + 3; ++id) {
+      if (generator() % 3 == 0) add_entry(tag, id);
+    }
+  };
+  add_entry(AclTag::kOwner);
+  add_named_entries(AclTag::kUser);
+  add_entry(AclTag::kOwningGroup);
+  add_named_entries(AclTag::kGroup);
+  add_entry(AclTag::kMask);
+  add_entry(AclTag::kOther);
+  return acl;
+}
+
+// Returns the errno, or 0.
+int OpenLocalFile(const UserIdentity& identity, const std::string& path, int flags) {
+  const std::vector<uint32_t>& group_ids = identity.supplementary_group_ids;
+  MENDFS_CHECK(setgroups(group_ids.size(), group_ids.data()) == 0 && setegid(identity.group_id) == 0 &&
+               seteuid(identity.user_id) == 0);
+  const int descriptor = open(path.c_str(), flags, 0644);
+  const int error_code = descriptor < 0 ? errno : close(descriptor);
+  MENDFS_CHECK(seteuid(0) == 0 && setegid(0) == 0);
+  return error_code;
+}
+
+// The local files are beside the cluster's directory.
+void CompareAclsWithLocalDisk(const char* config_path) {
+  const std::string local_root = std::filesystem::path(config_path).parent_path().parent_path();
+  const BlockingClient root = BlockingClient::Connect(config_path).value();
+  const std::vector<UserIdentity> identities = {{kUserId, kUserId},
+                                                {kUserId + 1, kUserId + 1, {kUserId + 2}},
+                                                {kUserId + 3, kUserId, {kUserId + 1, kUserId + 2}},
+                                                {kUserId + 4, kUserId + 4}};
+  std::vector<BlockingClient> clients;
+  clients.reserve(identities.size());
+  for (const UserIdentity& identity : identities)
+    clients.push_back(root.CreateSession({.identity = identity}));
+  std::mt19937 generator(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the scenario is reproducible.
+  for (int index = 0; index < 100; ++index) {
+    const std::string directory = "/" + std::to_string(index);
+    const std::string local_directory = local_root + directory;
+    MENDFS_CHECK(root.MakeDirectory(directory) && mkdir(local_directory.c_str(), 0755) == 0);
+    MENDFS_CHECK(root.SetAttributes(directory, {.group_id = kUserId}) &&
+                 chown(local_directory.c_str(), 0, kUserId) == 0);
+    for (const AclType type : {AclType::kAccess, AclType::kDefault}) {
+      const Acl acl = ChooseAcl(generator);
+      const std::string bytes = EncodeAcl(acl);
+      MENDFS_CHECK(setxattr(local_directory.c_str(), GetAclName(type), bytes.data(), bytes.size(), 0) == 0);
+      MENDFS_CHECK(root.SetAcl(directory, type, {acl.rbegin(), acl.rend()}) &&
+                   root.GetAcl(directory, type) == acl);
+    }
+    const std::string frame = directory + "/frame";
+    MENDFS_CHECK(root.PublishFile(frame, "", {.permissions = 0644}));
+    MENDFS_CHECK(OpenLocalFile({}, local_root + frame, O_CREAT) == 0);
+    for (size_t user_index = 0; user_index < identities.size(); ++user_index) {
+      const std::string new_path = directory + "/" + std::to_string(user_index);
+      for (const auto& [path, flags] : {std::pair(directory, O_RDONLY), std::pair(frame, O_RDONLY),
+                                        std::pair(frame, O_RDWR), std::pair(new_path, O_CREAT)}) {
+        const Result<FileHandle> file = clients[user_index].Open(path, flags);
+        MENDFS_CHECK((file ? 0 : file.error().code) ==
+                     OpenLocalFile(identities[user_index], local_root + path, flags));
+      }
+    }
+  }
+  MENDFS_CHECK(HasErrorCode(clients[0].SetAcl("/0", AclType::kAccess, {}), EPERM));
+  MENDFS_CHECK(HasErrorCode(root.SetAcl("/0", AclType::kAccess, {{AclTag::kOwner, R_OK}}), EINVAL));
+  MENDFS_CHECK(root.SetAcl("/0", AclType::kAccess, {}) && root.GetAcl("/0", AclType::kAccess) == Acl());
+}
+
 // Calls on a closed handle complete without the network, as those under a lease do.
 void SleepBesideLocalCalls(const char* config_path) {
   constexpr int kChainCount = 256;
@@ -238,6 +317,7 @@ int main(int argc, char** argv) {
       {"memory_limit", mendfs::ReadBeyondMemoryLimit},
       {"descriptor_limit", mendfs::ConnectAtDescriptorLimit},
       {"special_attributes", mendfs::SetSpecialAttributes},
+      {"acls", mendfs::CompareAclsWithLocalDisk},
       {"local_calls", mendfs::SleepBesideLocalCalls},
       {"call_through_link", mendfs::CallThroughLink},
       {"queued_writes", mendfs::QueueWrites},

@@ -3,7 +3,9 @@
 #include <set>
 
 #include "base/task_group.h"
+#include "client/operations/acls.h"
 #include "client/projects/registry.h"
+#include "protocol/stored_acl.h"
 #include "unit/projects_fixture.h"
 
 namespace mendfs::simulation_trash_test {
@@ -186,6 +188,30 @@ TEST_F(TrashTest, ShowsAndRestoresOnlyWhatTheCallerCouldReach) {
         co_await Restore("/show/shot/poster.exr", kBob, {.destination = Location{project_id, "copy"}});
     EXPECT_EQ(std::pair(counts.file_count, counts.failure_count), (std::pair<uint64_t, uint64_t>(0, 1)));
     EXPECT_EQ((co_await Restore("/show/shot", kAlice)).file_count, 4);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(TrashTest, AclOfARemovedDirectoryStillProtectsItsFiles) {
+  const auto scenario = [&]() -> Task<> {
+    using enum AclTag;
+    const Acl excludes_bob = {
+        {kOwner, 7}, {kUser, 0, kBob.user_id}, {kOwningGroup, 5}, {kMask, 5}, {kOther, 5}};
+    co_await AddProject("/show", kWithTrash);
+    const FileId directory_id = co_await AddDirectory("/show/private", 0755, kAlice);
+    ExpectSuccess(co_await SetAcl(session_, kAlice, directory_id, AclType::kAccess, excludes_bob));
+    co_await AddFile("/show/private/contract", "secret", kAlice);
+    co_await RemoveTree("/show/private");
+    EXPECT_THAT(co_await ListTrash("/show", kBob), ElementsAre("/show/private"));
+    // A directory with the same mode and without the ACL.
+    co_await AddDirectory("/show/private", 0755, kAlice);
+    EXPECT_EQ((co_await Restore("/show/private")).file_count, 0);
+    ExpectSuccess(
+        co_await Rename(session_, {}, co_await Locate("/show/private"), co_await Locate("/show/public"), {}));
+    EXPECT_EQ((co_await Restore("/show/private")).file_count, 1);
+    const FileId restored_id = ExpectValue(co_await StatPath("/show/private")).file_id;
+    EXPECT_EQ(co_await GetExtendedAttribute(session_, {}, restored_id, GetAclName(AclType::kAccess)),
+              EncodeAcl(excludes_bob));
   };
   RunScenario(scenario());
 }

@@ -88,9 +88,8 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
       CO_RETURN_IF_ERROR(co_await CheckSetAcceptsGuard(session.cluster, guard_key, file.max_space_need));
   }
   const Link link{file_id, session.proposer.MakeOperationId(), file.mode & S_IFMT, file.removal};
-  Creation creation{
-      MakeInode(credentials, directory, file.mode & ~file.umask, session.scheduler.GetWallTime()),
-      session.proposer.MakeBallot(MakeInodeKey(file_id))};
+  Creation creation{MakeInode(credentials, directory, file.mode, file.umask, session.scheduler.GetWallTime()),
+                    session.proposer.MakeBallot(MakeInodeKey(file_id))};
   const Slot file_slot = GetSlot(MakeInodeKey(file_id));
   if (const size_t set_index = session.cluster.GetSetIndexOfSlot(file_slot);
       set_index != session.cluster.map.GetInitialSetIndex(file_slot))
@@ -117,7 +116,7 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
       session, key, {.condition = NameCondition::kAbsent, .existing_link = existing_link},
       [&](Proposal& proposal, const Entry& /*entry*/) -> Result<> {
         if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
-        RETURN_IF_ERROR(CheckPermission(credentials, directory, W_OK));
+        RETURN_IF_ERROR(CheckPermission(credentials, directory, kDirectoryChangeMask));
         if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsPrivilegedCall(credentials))
           return MakeError(EPERM);
         RETURN_IF_ERROR(proposal.RequireSpace(std::min(space_need, file.max_space_need)));

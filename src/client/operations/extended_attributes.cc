@@ -4,7 +4,9 @@
 #include "client/change_times.h"
 #include "client/inodes.h"
 #include "client/operations.h"
+#include "client/operations/acls.h"
 #include "client/permissions.h"
+#include "protocol/stored_acl.h"
 #include "protocol/value_rules.h"
 
 namespace mendfs {
@@ -24,11 +26,12 @@ Result<> CheckChangePermission(const Credentials& credentials, const Inode& inod
 
 Task<Result<std::string>> GetExtendedAttribute(Session& session, const Credentials& credentials,
                                                FileId file_id, std::string name) {
-  // Needs no round, which matters because the kernel and `ls` ask for security labels and ACLs all the time.
+  // Needs no round, which matters because the kernel and `ls` ask for security labels all the time.
   CO_RETURN_IF_ERROR(CheckAttributeName(name));
   if (IsTrustedAttributeName(name) && !IsPrivilegedCall(credentials)) co_return MakeError(ENODATA);
   CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, file_id));
-  if (!IsTrustedAttributeName(name)) CO_RETURN_IF_ERROR(CheckPermission(credentials, *inode, R_OK));
+  if (!IsTrustedAttributeName(name) && !FindAclType(name))
+    CO_RETURN_IF_ERROR(CheckPermission(credentials, *inode, R_OK));
   const auto attribute = std::ranges::find(inode->extended_attributes, name, &ExtendedAttribute::name);
   if (attribute == inode->extended_attributes.end()) co_return MakeError(ENODATA);
   co_return attribute->value;
@@ -50,6 +53,11 @@ Task<Result<>> SetExtendedAttribute(Session& session, const Credentials& credent
                                     std::string name, std::optional<std::string> value,
                                     ExistenceCondition condition) {
   CO_RETURN_IF_ERROR(CheckAttributeName(name));
+  // Linux ignores `condition` for an ACL.
+  if (const std::optional<AclType> type = FindAclType(name)) {
+    CO_ASSIGN_OR_RETURN(Acl acl, value ? DecodeAcl(*value) : Acl());
+    co_return co_await SetAcl(session, credentials, file_id, *type, std::move(acl));
+  }
   co_return co_await UpdateInode(session, file_id, [&](Proposal& proposal, const Inode& current) -> Result<> {
     RETURN_IF_ERROR(CheckChangePermission(credentials, current, name));
     std::vector<ExtendedAttribute> attributes = current.extended_attributes;

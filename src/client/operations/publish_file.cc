@@ -97,7 +97,7 @@ Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileI
 Task<Result<>> OpenDestination(Session& session, const Credentials& credentials, const Location& location,
                                LinkRequest& request) {
   CO_ASSIGN_OR_RETURN(request.directory, co_await OpenParent(session, credentials, location));
-  CO_RETURN_IF_ERROR(CheckPermission(credentials, *request.directory, W_OK));
+  CO_RETURN_IF_ERROR(CheckPermission(credentials, *request.directory, kDirectoryChangeMask));
   if (IsDotName(location.name)) co_return MakeError(EISDIR);
   request.entry_key = MakeEntryKey(location.directory_id, location.name);
   co_return {};
@@ -106,7 +106,7 @@ Task<Result<>> OpenDestination(Session& session, const Credentials& credentials,
 Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& credentials,
                                       const Location& location, uint32_t permissions, RenameMode mode,
                                       const ContentSource& read_content, const LocationSource& resolve_again,
-                                      const FileCopy* copy, FirstChunks& first) {
+                                      const FileCopy* copy, uint32_t umask, FirstChunks& first) {
   LinkRequest request{.mode = mode, .is_first_link = true};
   CO_RETURN_IF_ERROR(co_await OpenDestination(session, credentials, location, request));
   ChunkReader reader(read_content, copy);
@@ -135,7 +135,7 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     if (proposal.GetValue().HasContent()) return MakeReusedIdError(request.file_id);
     RETURN_IF_ERROR(proposal.RequireSpace());
     proposal.Modify().content = MakeInode(credentials, *request.directory, S_IFREG | (permissions & ALLPERMS),
-                                          session.scheduler.GetWallTime());
+                                          umask, session.scheduler.GetWallTime());
     if (copy != nullptr) CopyInodeAttributes(copy->attributes, ModifyInode(proposal));
     first.AddEdits(proposal);
     if (is_complete) link = AnnounceLink(session, proposal, request);
@@ -182,12 +182,11 @@ Task<Result<Attributes>> PublishFile(Session& session, const Credentials& creden
                                      const Location& location, uint32_t permissions, RenameMode mode,
                                      const ContentSource& read_content, LocationSource resolve_again,
                                      const FileCopy* copy, uint32_t umask) {
-  permissions &= ~umask;
   FirstChunks first;
   int attempt_count = 0;
   do {
     Result<Attributes> result = co_await WriteAndLink(session, credentials, location, permissions, mode,
-                                                      read_content, resolve_again, copy, first);
+                                                      read_content, resolve_again, copy, umask, first);
     if (!HasErrorCode(result, ESTALE)) co_return result;
   } while (first.is_complete && ++attempt_count < kMaxAttemptCount);
   co_return MakeError(EROFS, "the unnamed file expired while this client could not reach its replica set");

@@ -158,7 +158,7 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
     if (!entry.link) return MakeError(ENOENT);
     // An rmdir of the directory could not fence an intent whose commit key is inside it.
     if (entry.link->file_id == GetFileId(request.destination_key)) return MakeError(EINVAL);
-    RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, W_OK));
+    RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, kDirectoryChangeMask));
     if (request.IsMove(*entry.link) && !request.queue_lock) return MakeError(kNeedsQueueLock);
     if (intent_need != SpaceNeed::kNone) RETURN_IF_ERROR(proposal.RequireSpace(intent_need));
     held.link = *entry.link;

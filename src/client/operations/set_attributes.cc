@@ -8,6 +8,7 @@
 #include "client/locks/guarded_change.h"
 #include "client/operations.h"
 #include "client/permissions.h"
+#include "protocol/stored_acl.h"
 
 namespace mendfs {
 namespace {
@@ -37,13 +38,6 @@ Result<> CheckClearedBits(const Credentials& credentials, const Inode& inode,
   // For an unknown caller, the right to change the ids suffices, as in POSIX.
   if (changes.user_id || changes.group_id) return {};
   return RefuseUnknownCaller(GetPermissions(inode));
-}
-
-// The kernel's check of a chmod, a chown or an explicit time does not depend on the mode.
-bool WasOwnerCheckedByKernel(const Credentials& credentials, const Inode& inode) {
-  return WasCheckedByKernel(credentials, inode) ||
-         (credentials.caller != nullptr && credentials.accepts_kernel_check &&
-          credentials.caller->ReliesOnOwnerCheck(GetPermissions(inode)));
 }
 
 bool SetsExplicitTime(const AttributeChanges& changes) {
@@ -109,6 +103,7 @@ void ApplyChanges(Proposal& proposal, const AttributeChanges& changes, uint32_t 
     inode.modification_time = now;
   }
   inode.mode = mode;
+  if (changes.mode) ApplyModeToAcl(mode, inode.extended_attributes);
   inode.user_id = changes.user_id.value_or(inode.user_id);
   inode.group_id = changes.group_id.value_or(inode.group_id);
   if (changes.access_time) inode.access_time = resolve_time(*changes.access_time);

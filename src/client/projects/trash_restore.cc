@@ -11,6 +11,7 @@
 #include "client/projects/quota.h"
 #include "client/projects/settings.h"
 #include "client/transaction/entries.h"
+#include "protocol/stored_acl.h"
 
 namespace mendfs {
 namespace {
@@ -20,8 +21,14 @@ constexpr size_t kMaxConcurrentRestores = 256;
 // Whether nobody can reach a file in `existing` who could not reach it in `removed`.
 bool IsAsPrivate(const Inode& existing, const Inode& removed) {
   constexpr uint32_t kSearchBits = S_IXGRP | S_IXOTH;
-  if ((removed.mode & kSearchBits) == kSearchBits) return true;
-  const uint32_t allowed_bits = existing.group_id == removed.group_id ? removed.mode : 0;
+  const Result<Acl> removed_acl = LoadAcl(removed.extended_attributes, AclType::kAccess);
+  const Result<Acl> existing_acl = LoadAcl(existing.extended_attributes, AclType::kAccess);
+  if (!removed_acl || !existing_acl) return false;
+  const auto allows_search = [](const AclEntry& entry) { return (entry.permissions & X_OK) != 0; };
+  if ((removed.mode & kSearchBits) == kSearchBits && std::ranges::all_of(*removed_acl, allows_search))
+    return true;
+  const bool has_same_classes = existing.group_id == removed.group_id && *existing_acl == *removed_acl;
+  const uint32_t allowed_bits = has_same_classes ? removed.mode : 0;
   return (existing.user_id == removed.user_id || existing.user_id == 0) &&
          (existing.mode & kSearchBits & ~allowed_bits) == 0;
 }
@@ -155,12 +162,12 @@ class TrashRestorer {
       const uint32_t owner_id = step.directory_id != 0
                                     ? search_.directories.at(step.directory_id).inode.user_id
                                     : step.match->owner_id;
-      CO_RETURN_IF_ERROR(CheckPermission(credentials_, former_parent, W_OK | X_OK));
+      CO_RETURN_IF_ERROR(CheckPermission(credentials_, former_parent, kDirectoryChangeMask));
       if (IsRemovalRestricted(credentials_, former_parent) && owner_id != credentials_.user_id)
         co_return MakeError(EPERM, "it belongs to user {}, and its directory is sticky", owner_id);
     }
     CO_ASSIGN_OR_RETURN(const InodePointer parent, co_await OpenParent(session_, credentials_, step.target));
-    CO_RETURN_IF_ERROR(CheckPermission(credentials_, *parent, W_OK));
+    CO_RETURN_IF_ERROR(CheckPermission(credentials_, *parent, kDirectoryChangeMask));
     if (IsDotName(step.target.name)) co_return MakeError(EEXIST);
     co_return co_await (step.directory_id != 0 ? RestoreDirectory(step) : RestoreFile(step, parent));
   }

@@ -143,7 +143,7 @@ class Commit {
 
   Result<> CheckDisplacedLink(const Link& link) const {
     if (change_.link && change_.link->file_id == link.file_id) return MakeError(kIsSameFile);
-    RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
+    RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, kDirectoryChangeMask));
     if (link.IsDirectory() != change_.is_directory) return MakeError(link.IsDirectory() ? EISDIR : ENOTDIR);
     if (checked_link_id_ == link.id) return check_result_;
     const bool needs_check = link.IsDirectory() || IsRemovalRestricted(credentials_, *change_.directory) ||
@@ -188,7 +188,7 @@ class Commit {
     } else if (!closed_guard_keys_.empty()) {
       return MakeError(ECANCELED);
     } else {
-      RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, W_OK));
+      RETURN_IF_ERROR(CheckPermission(credentials_, *change_.directory, kDirectoryChangeMask));
       RETURN_IF_ERROR(CheckKernelTarget(credentials_, 0));
       RETURN_IF_ERROR(proposal.RequireSpace(change_.space_need));
     }

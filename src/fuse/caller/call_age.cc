@@ -31,6 +31,8 @@ Duration RecordAttributeTimeout(const Request& request, NodeId node_id, Duration
                                   ? waits_for_outage
                                   : node.is_executable && node.resize_request_count > 0;
   if (timeout == Duration::zero() || may_have_queue) return {};
+  // The reply to the lookup of a new name would revalidate the cached ACLs too.
+  if (node.acl_current_time) return {};
   // The kernel stores the timeout before the mode, so new permissions must first reach it without one.
   PermissionReload& reload = request.adapter.nodes.GetPermissionReload(node_id);
   if (node.directory_attributes != nullptr && reload.covered_time < node.permissions_current_time) return {};

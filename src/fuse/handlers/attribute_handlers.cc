@@ -15,6 +15,7 @@
 #include "fuse/conversions.h"
 #include "fuse/directory_moves.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/kernel_acls.h"
 #include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/local_writes.h"
 #include "fuse/page_cache/mapped_writes.h"
@@ -27,8 +28,8 @@
 namespace mendfs::fuse {
 namespace {
 
-Result<> ReplyAttributes(const Request& request, NodeId node_id, const Result<Attributes>& attributes,
-                         Duration timeout = {}) {
+Result<> SendAttributes(const Request& request, NodeId node_id, const Result<Attributes>& attributes,
+                        Duration timeout = {}) {
   return attributes.map([&](const Attributes& value) {
     RecordAttributes(request.adapter, node_id, value, request.caller.GetArrivalTime());
     RecordAttributeRequest(request);
@@ -36,6 +37,13 @@ Result<> ReplyAttributes(const Request& request, NodeId node_id, const Result<At
     fuse_reply_attr(request.handle, &status,
                     ConvertToSeconds(RecordAttributeTimeout(request, node_id, timeout)));
   });
+}
+
+// For a GETATTR.
+Result<> ReplyAttributes(const Request& request, NodeId node_id, const Result<Attributes>& attributes,
+                         Duration timeout = {}) {
+  if (attributes) RecordDroppedAcls(request, node_id);
+  return SendAttributes(request, node_id, attributes, timeout);
 }
 
 Task<Result<Attributes>> GetNodeAttributes(Request& request, NodeId node_id, FileId* parent_id = nullptr) {
@@ -289,7 +297,7 @@ Task<Result<>> HandleSetattr(Request& request, fuse_ino_t node_id, struct stat s
     request.GetNode(node_id).permissions_current_time = TimePoint::min();
     request.GetNode(node_id).owner_current_time = TimePoint::min();
   }
-  co_return ReplyAttributes(request, node_id, attributes);
+  co_return SendAttributes(request, node_id, attributes);
 }
 
 Task<Result<>> HandleReadlink(Request& request, fuse_ino_t node_id) {

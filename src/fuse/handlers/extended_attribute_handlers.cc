@@ -7,11 +7,14 @@
 #include <vector>
 
 #include "client/operations.h"
+#include "client/operations/acls.h"
 #include "fuse/conversions.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/kernel_acls.h"
 #include "fuse/mount.h"
 #include "fuse/page_cache/resizes.h"
 #include "fuse/request.h"
+#include "protocol/stored_acl.h"
 #include "protocol/value_rules.h"
 
 namespace mendfs::fuse {
@@ -55,6 +58,20 @@ Task<Result<>> HandleGetxattr(Request& request, fuse_ino_t node_id, std::string 
   co_return ReplyBytes(request, value, capacity);
 }
 
+Task<Result<>> HandleGetAcl(Request& request, fuse_ino_t node_id, AclType type, size_t capacity) {
+  CO_ASSIGN_OR_RETURN(const std::string bytes, co_await GetNodeAcl(request, node_id, type));
+  co_return ReplyBytes(request, bytes, capacity);
+}
+
+void DispatchGetxattr(fuse_req_t handle, fuse_ino_t node_id, const char* name, size_t capacity) {
+  if (const std::optional<AclType> type = FindAclType(name)) {
+    // It may be the permission check of a change, which must fail with EROFS if there is no quorum.
+    DispatchRequest<HandleGetAcl, RequestKind::kChange>(handle, node_id, *type, capacity);
+  } else {
+    DispatchRequest<HandleGetxattr, RequestKind::kRead>(handle, node_id, name, capacity);
+  }
+}
+
 Task<Result<>> HandleListxattr(Request& request, fuse_ino_t node_id, size_t capacity) {
   CO_ASSIGN_OR_RETURN(
       const std::vector<std::string> names,
@@ -72,8 +89,21 @@ Task<Result<>> SetAndReply(Request& request, fuse_ino_t node_id, std::string nam
                                                              std::move(value), condition));
 }
 
+Task<Result<>> SetAclAndReply(Request& request, fuse_ino_t node_id, AclType type, Result<Acl> acl,
+                              unsigned flags) {
+  CO_RETURN_IF_ERROR(acl);
+  std::optional<bool> keeps_setgid;
+  if (request.adapter.has_extended_setxattr) keeps_setgid = (flags & kClearsSetgidFlag) == 0;
+  const Result<> result = co_await SetAcl(request.session, request.credentials, request.GetFileId(node_id),
+                                          type, std::move(*acl), keeps_setgid);
+  RecordAclChange(request.adapter, request.GetNode(node_id));
+  co_return request.ReplyEmpty(result);
+}
+
 Task<Result<>> HandleSetxattr(Request& request, fuse_ino_t node_id, const char* name, const char* value,
                               size_t size, unsigned flags) {
+  if (const std::optional<AclType> type = FindAclType(name))
+    return SetAclAndReply(request, node_id, *type, DecodeAcl({value, size}), flags);
   ExistenceCondition condition = ExistenceCondition::kNone;
   if ((flags & XATTR_CREATE) != 0) condition = ExistenceCondition::kAbsent;
   if ((flags & XATTR_REPLACE) != 0) condition = ExistenceCondition::kPresent;
@@ -81,13 +111,15 @@ Task<Result<>> HandleSetxattr(Request& request, fuse_ino_t node_id, const char* 
 }
 
 Task<Result<>> HandleRemovexattr(Request& request, fuse_ino_t node_id, const char* name) {
+  if (const std::optional<AclType> type = FindAclType(name))
+    return SetAclAndReply(request, node_id, *type, Acl(), /*flags=*/0);
   return SetAndReply(request, node_id, name, std::nullopt, ExistenceCondition::kPresent);
 }
 
 }  // namespace
 
 void AddExtendedAttributeHandlers(fuse_lowlevel_ops& operations) {
-  operations.getxattr = DispatchRequest<HandleGetxattr, RequestKind::kRead>;
+  operations.getxattr = DispatchGetxattr;
   operations.listxattr = DispatchRequest<HandleListxattr, RequestKind::kRead>;
   operations.setxattr = DispatchRequest<HandleSetxattr, RequestKind::kChange>;
   operations.removexattr = DispatchRequest<HandleRemovexattr, RequestKind::kChange>;

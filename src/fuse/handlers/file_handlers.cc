@@ -47,7 +47,8 @@ Task<Result<Attributes>> CreateOrOpenFile(Request& request, const Location& loca
                                           fuse_file_info info, std::optional<Link>& existing_link,
                                           std::shared_ptr<void>& keep_open, ExecutableUse& executable_use) {
   const TimePoint start_time = request.session.scheduler.GetTime();
-  auto created = co_await Create(request.session, request.credentials, location, {.mode = mode},
+  auto created = co_await Create(request.session, request.credentials, location,
+                                 {.mode = mode, .umask = request.GetUmask()},
                                  HasFlag(info, O_EXCL) ? nullptr : &existing_link, &keep_open);
   if (created)
     CO_RETURN_IF_ERROR(

@@ -198,11 +198,11 @@ Task<Result<>> CreateAndReply(Request& request, fuse_ino_t parent, std::string n
 }
 
 Task<Result<>> HandleMknod(Request& request, fuse_ino_t parent, const char* name, mode_t mode, dev_t device) {
-  return CreateAndReply(request, parent, name, {.mode = mode, .device = device});
+  return CreateAndReply(request, parent, name, {.mode = mode, .device = device, .umask = request.GetUmask()});
 }
 
 Task<Result<>> HandleMkdir(Request& request, fuse_ino_t parent, const char* name, mode_t mode) {
-  return CreateAndReply(request, parent, name, {.mode = S_IFDIR | mode});
+  return CreateAndReply(request, parent, name, {.mode = S_IFDIR | mode, .umask = request.GetUmask()});
 }
 
 Task<Result<>> HandleSymlink(Request& request, fuse_ino_t parent, const char* name, const char* target) {

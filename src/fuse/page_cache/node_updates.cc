@@ -9,6 +9,7 @@
 #include "client/permissions.h"
 #include "client/transaction/displaced_file.h"
 #include "fuse/buffered_reads.h"
+#include "fuse/kernel_acls.h"
 #include "fuse/page_cache/cached_reads.h"
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
@@ -187,6 +188,7 @@ void RecordAttributes(Adapter& adapter, NodeId node_id, const Attributes& attrib
         adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
     if (!previous.HasSameOwner(permissions)) node.owner_current_time = node.permissions_current_time;
   }
+  RecordAclHash(adapter, node, attributes.acl_hash);
   if (S_ISREG(attributes.mode)) {
     node.kernel_sizes.Include(attributes.size);
     node.size_limit = std::max(node.size_limit, attributes.size);

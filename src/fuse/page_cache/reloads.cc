@@ -102,6 +102,7 @@ Task<Result<Attributes>> GetReloadedAttributes(Adapter& adapter, NodeId node_id)
     attributes.mode = (attributes.mode & S_IFMT) | permissions.mode;
     attributes.user_id = permissions.user_id;
     attributes.group_id = permissions.group_id;
+    attributes.acl_hash = permissions.acl_hash;
     ++node.size_only_reply_count;
   } else {
     CO_ASSIGN_OR_RETURN(attributes, co_await GetAttributes(adapter.session, file_id));

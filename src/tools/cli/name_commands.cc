@@ -28,7 +28,7 @@ struct RemoveArguments {
 Task<Result<>> MakeDirectoryAtPath(FileClient& client, const std::string& path, uint32_t shard_count) {
   CO_ASSIGN_OR_RETURN(const Location location,
                       co_await ResolvePath(client.session, client.credentials, path));
-  const NewFile directory{.mode = S_IFDIR | (ACCESSPERMS & ~ReadUmask()), .shard_count = shard_count};
+  const NewFile directory{.mode = S_IFDIR | ACCESSPERMS, .shard_count = shard_count, .umask = ReadUmask()};
   CO_RETURN_IF_ERROR(co_await Create(client.session, client.credentials, location, directory));
   co_return {};
 }

@@ -43,7 +43,8 @@ class Upload {
   Upload(FileClient& client, RenameMode mode)
       : client_(client), mode_(mode), small_files_(client.session.scheduler) {}
 
-  Task<Result<>> PutFile(LocalFile source, Destination destination, uint32_t permissions) {
+  Task<Result<>> PutFile(LocalFile source, Destination destination, uint32_t permissions,
+                         uint32_t umask = 0) {
     bool has_source_failed = false;
     SourceReader reader(source);
     const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
@@ -53,9 +54,9 @@ class Upload {
       if (chunk) client_.transferred_bytes += chunk->GetSize();
       co_return chunk;
     };
-    Result<Attributes> published =
-        co_await PublishFile(client_.session, client_.credentials, destination.location, permissions, mode_,
-                             read_content, [&] { return ConfirmDestination(destination); });
+    Result<Attributes> published = co_await PublishFile(
+        client_.session, client_.credentials, destination.location, permissions, mode_, read_content,
+        [&] { return ConfirmDestination(destination); }, /*copy=*/nullptr, umask);
     if (HasErrorCode(published, EEXIST)) published = MakeError(EEXIST, "the destination exists");
     CO_RETURN_IF_ERROR(has_source_failed ? published : AddPath(source.GetPath(), published));
     ++client_.file_count;
@@ -179,8 +180,8 @@ Task<Result<>> PutPath(FileClient& client, const PutArguments& arguments) {
   client.total_bytes = status.st_size;
   // The mode of a pipe or a device says nothing about its content.
   const bool keeps_mode = !reads_standard_input && S_ISREG(status.st_mode);
-  const uint32_t permissions = keeps_mode ? status.st_mode & ACCESSPERMS : DEFFILEMODE & ~ReadUmask();
-  co_return co_await upload.PutFile(file, destination, permissions);
+  if (keeps_mode) co_return co_await upload.PutFile(file, destination, status.st_mode & ACCESSPERMS);
+  co_return co_await upload.PutFile(file, destination, DEFFILEMODE, ReadUmask());
 }
 
 void AddPutCommand(CLI::App& app) {

@@ -4,9 +4,22 @@
 
 #include "client/inodes.h"
 #include "client/permissions.h"
+#include "protocol/stored_acl.h"
 #include "protocol/value_rules.h"
 
 namespace mendfs {
+namespace {
+
+// The members of a new group have had the permissions of others, or those of a named group.
+void RestrictOwningGroup(Acl& acl) {
+  uint32_t permissions = S_IRWXO;
+  for (const AclEntry& entry : acl) {
+    if (entry.tag == AclTag::kGroup || entry.tag == AclTag::kOther) permissions &= entry.permissions;
+  }
+  std::ranges::find(acl, AclTag::kOwningGroup, &AclEntry::tag)->permissions &= permissions;
+}
+
+}  // namespace
 
 FileMetadata FileMetadata::FromInode(FileId file_id, const Inode& inode, const Credentials& credentials) {
   FileMetadata metadata{.attributes = MakeAttributes(file_id, inode),
@@ -34,7 +47,16 @@ void FileMetadata::RestrictToCaller(const Credentials& credentials) {
   attributes.user_id = credentials.user_id;
   if (!IsGroupMember(credentials, attributes.group_id)) {
     attributes.group_id = credentials.group_id;
-    removed_bits |= S_ISGID | ((~attributes.mode & S_IRWXO) << 3U);
+    removed_bits |= S_ISGID;
+    if (!HasExtendedAttribute(GetAclName(AclType::kAccess)))
+      removed_bits |= (~attributes.mode & S_IRWXO) << 3U;
+    for (const AclType type : {AclType::kAccess, AclType::kDefault}) {
+      Acl acl = LoadAcl(extended_attributes, type).value_or(Acl());
+      if (acl.empty()) continue;
+      RestrictOwningGroup(acl);
+      StoreAcl(extended_attributes, type, acl);
+      if (type == AclType::kAccess) attributes.mode = ApplyAclToMode(acl, attributes.mode);
+    }
   }
   attributes.mode &= ~removed_bits;
 }
@@ -42,6 +64,7 @@ void FileMetadata::RestrictToCaller(const Credentials& credentials) {
 FileMetadata FileMetadata::AddWritePermission(const Credentials& credentials) const {
   FileMetadata metadata = *this;
   if (credentials.user_id != 0) metadata.attributes.mode |= S_IRWXU;
+  ApplyModeToAcl(metadata.attributes.mode, metadata.extended_attributes);
   return metadata;
 }
 
@@ -52,6 +75,12 @@ bool FileMetadata::HasSameAccess(const FileMetadata& other) const {
   return attributes.mode == other.attributes.mode && attributes.user_id == other.attributes.user_id &&
          attributes.group_id == other.attributes.group_id &&
          std::ranges::equal(extended_attributes, other.extended_attributes, is_equal);
+}
+
+bool FileMetadata::HasSameAccessAcl(const FileMetadata& other) const {
+  const std::string* acl = FindEncodedAcl(extended_attributes, AclType::kAccess);
+  const std::string* other_acl = FindEncodedAcl(other.extended_attributes, AclType::kAccess);
+  return acl != nullptr && other_acl != nullptr ? *acl == *other_acl : acl == other_acl;
 }
 
 bool FileMetadata::HasExtendedAttribute(const std::string& name) const {

@@ -10,6 +10,8 @@
 
 namespace mendfs {
 
+inline constexpr uint32_t kNonOwnerBits = S_IRWXG | S_IRWXO;
+
 struct FileMetadata {
   Attributes attributes;        // For a local file, `file_id` is the inode number.
   uint64_t file_system_id = 0;  // The device that holds a local file.
@@ -28,6 +30,7 @@ struct FileMetadata {
   FileMetadata AddWritePermission(const Credentials& credentials) const;
   // Compares the owner, the mode and the extended attributes.
   bool HasSameAccess(const FileMetadata& other) const;
+  bool HasSameAccessAcl(const FileMetadata& other) const;
   bool HasExtendedAttribute(const std::string& name) const;
 };
 

@@ -86,6 +86,9 @@ Task<Result<>> WriteClusterMetadata(FileClient& client, const FileMetadata& curr
                            .access_time = attributes.access_time,
                            .modification_time = attributes.modification_time};
   if (!S_ISLNK(attributes.mode)) changes.mode = attributes.mode & ALLPERMS;
+  // The new mode with the previous ACL could grant what neither version does.
+  const bool changes_acl = !current.HasSameAccessAcl(metadata);
+  if (changes_acl) changes.mode = attributes.mode & ALLPERMS & ~kNonOwnerBits;
   CO_RETURN_IF_ERROR(co_await SetAttributes(client.session, client.credentials, file_id, changes));
   const Credentials root;  // The caller owns the file, and could give itself the write permission.
   for (const ExtendedAttribute& attribute : current.extended_attributes) {
@@ -96,6 +99,10 @@ Task<Result<>> WriteClusterMetadata(FileClient& client, const FileMetadata& curr
   for (const ExtendedAttribute& attribute : metadata.extended_attributes) {
     CO_RETURN_IF_ERROR(co_await SetExtendedAttribute(client.session, root, file_id, attribute.name,
                                                      attribute.value, ExistenceCondition::kNone));
+  }
+  if (changes_acl) {
+    const AttributeChanges mode_change{.mode = attributes.mode & ALLPERMS};
+    CO_RETURN_IF_ERROR(co_await SetAttributes(client.session, client.credentials, file_id, mode_change));
   }
   co_return {};
 }

@@ -13,6 +13,7 @@
 #include <ranges>
 
 #include "base/time_conversion.h"
+#include "protocol/stored_acl.h"
 #include "protocol/value_rules.h"
 
 namespace mendfs {
@@ -44,7 +45,28 @@ uint32_t NarrowModeToAcl(uint32_t mode, std::string_view acl) {
     if (tag == ACL_USER || tag == ACL_GROUP_OBJ) group_bits &= permissions;
     if (tag == ACL_USER || tag == ACL_GROUP) other_bits &= permissions;
   }
-  return (mode & ~static_cast<uint32_t>(S_IRWXG | S_IRWXO)) | group_bits << 3U | other_bits;
+  return (mode & ~kNonOwnerBits) | group_bits << 3U | other_bits;
+}
+
+// The ACLs have priority, and always fit unless one has too many entries.
+void OmitUnstorableAttributes(FileMetadata& metadata, std::vector<std::string>& omitted_names) {
+  std::vector<ExtendedAttribute>& attributes = metadata.extended_attributes;
+  uint32_t& mode = metadata.attributes.mode;
+  for (const AclType type : {AclType::kAccess, AclType::kDefault}) {
+    const Result<Acl> acl = LoadAcl(attributes, type);
+    if (!acl) omitted_names.emplace_back(GetAclName(type));
+    if (!acl && type == AclType::kAccess) mode = NarrowModeToAcl(mode, *FindEncodedAcl(attributes, type));
+    // The file may have had a chmod since its stat.
+    if (acl && !acl->empty() && type == AclType::kAccess) mode = ApplyAclToMode(*acl, mode);
+    StoreAcl(attributes, type, acl.value_or(Acl()));
+  }
+  while (!CheckAttributeBytes(attributes)) {
+    const auto largest = std::ranges::max_element(attributes, {}, [](const ExtendedAttribute& attribute) {
+      return std::pair(!FindAclType(attribute.name), attribute.value.size());
+    });
+    omitted_names.push_back(largest->name);
+    attributes.erase(largest);
+  }
 }
 
 Result<> ReadLocalExtendedAttributes(const LocalFile& file, FileMetadata& metadata,
@@ -65,18 +87,33 @@ Result<> ReadLocalExtendedAttributes(const LocalFile& file, FileMetadata& metada
       metadata.extended_attributes.push_back({name, std::move(value)});
     } else if (omitted_names != nullptr && !name.empty() && name != "security.selinux") {
       omitted_names->push_back(name);
-      if (name != "system.posix_acl_access") continue;
-      ASSIGN_OR_RETURN(const std::string acl, read_value());
-      metadata.attributes.mode = NarrowModeToAcl(metadata.attributes.mode, acl);
     }
   }
   std::ranges::sort(metadata.extended_attributes, {}, &ExtendedAttribute::name);
-  while (omitted_names != nullptr && !CheckAttributeBytes(metadata.extended_attributes)) {
-    const auto largest =
-        std::ranges::max_element(metadata.extended_attributes, {},
-                                 [](const ExtendedAttribute& attribute) { return attribute.value.size(); });
-    omitted_names->push_back(largest->name);
-    metadata.extended_attributes.erase(largest);
+  if (omitted_names != nullptr) OmitUnstorableAttributes(metadata, *omitted_names);
+  return {};
+}
+
+Result<> SetLocalAttribute(const LocalFile& file, const ExtendedAttribute& attribute) {
+  const auto& [name, value] = attribute;
+  const Result<> result =
+      file.CheckCall(setxattr(file.GetDescriptorPath().c_str(), name.c_str(), value.data(), value.size(), 0));
+  if (result) return {};
+  // ext4 refuses a large attribute with ENOSPC, which would end the whole copy.
+  return MakeError(EOPNOTSUPP, "cannot set the extended attribute {:?} of {}", name,
+                   FormatError(result.error()));
+}
+
+// Also removes the ACLs that a new file has inherited.
+Result<> WriteLocalAcls(const LocalFile& file, const FileMetadata& metadata) {
+  if (S_ISLNK(metadata.attributes.mode)) return {};
+  for (const AclType type : {AclType::kAccess, AclType::kDefault}) {
+    if (const std::string* bytes = FindEncodedAcl(metadata.extended_attributes, type)) {
+      RETURN_IF_ERROR(SetLocalAttribute(file, {GetAclName(type), *bytes}));
+    } else if (type == AclType::kAccess || S_ISDIR(metadata.attributes.mode)) {
+      const Result<> result = file.CheckCall(removexattr(file.GetDescriptorPath().c_str(), GetAclName(type)));
+      if (!HasErrorCode(result, EOPNOTSUPP) && !HasErrorCode(result, ENODATA)) RETURN_IF_ERROR(result);
+    }
   }
   return {};
 }
@@ -113,20 +150,19 @@ Result<> WriteLocalMetadata(const LocalFile& file, const FileMetadata& current,
   };
   RETURN_IF_ERROR(file.CheckCall(
       fchownat(file.GetDescriptor(), "", attributes.user_id, attributes.group_id, AT_EMPTY_PATH)));
-  if (!current.extended_attributes.empty() || !metadata.extended_attributes.empty())
-    RETURN_IF_ERROR(set_mode(attributes.mode | S_IWUSR));
+  if (!current.extended_attributes.empty() || !metadata.extended_attributes.empty()) {
+    // The new mode with a previous or inherited ACL could grant what neither version does.
+    const bool keeps_acl = current.attributes.mode != 0 && current.HasSameAccessAcl(metadata);
+    RETURN_IF_ERROR(set_mode((keeps_acl ? attributes.mode : attributes.mode & ~kNonOwnerBits) | S_IWUSR));
+  }
   for (const auto& [name, value] : current.extended_attributes) {
     if (!metadata.HasExtendedAttribute(name))
       RETURN_IF_ERROR(file.CheckCall(removexattr(path.c_str(), name.c_str())));
   }
-  for (const auto& [name, value] : metadata.extended_attributes) {
-    if (Result<> result = file.CheckCall(setxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0));
-        !result) {
-      // ext4 refuses a large attribute with ENOSPC, which would end the whole copy.
-      return MakeError(EOPNOTSUPP, "cannot set the extended attribute {:?} of {}", name,
-                       FormatError(result.error()));
-    }
+  for (const ExtendedAttribute& attribute : metadata.extended_attributes) {
+    if (!FindAclType(attribute.name)) RETURN_IF_ERROR(SetLocalAttribute(file, attribute));
   }
+  RETURN_IF_ERROR(WriteLocalAcls(file, metadata));
   RETURN_IF_ERROR(set_mode(attributes.mode));
   const std::array times = {ConvertToTimespec(attributes.access_time),
                             ConvertToTimespec(attributes.modification_time)};
