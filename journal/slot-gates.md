@@ -48,7 +48,7 @@ the old file read the old version of 10 files of 20, although the added set had 
 | option | result |
 |---|---|
 | Wait one round of the gossip at the start. | Rejected. A round takes 5 s for each server, and the added sets may be down. |
-| Ask all other sets after every recovery. | Rejected. `server recover` starts from a survivor that has voted in each move of its set, so only an adopted copy can precede the growth. One set's outage would stop every recovered one. |
+| Ask all other sets after every recovery. | Rejected. `server recover` starts from a member, and a move needs all members of its source, so that store has the layout. One set's outage would stop every recovered one. |
 | Keep waiting for a first layout after `repair`, and compare the gates then. | Rejected. The first ordinary `set add` after a recovery would stop the set until the new servers run. |
 | **After an adoption, ask all other sets of the file.** | Chosen. With three sets, the last server served 0.42 s after the last vote, in three runs at a load average of 160. An adopted set now needs a quorum of every other set for its start, as `repair` does. |
 
