@@ -98,7 +98,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
 
   Result<> Commit(std::span<const IndexChange> changes) override {
     RETURN_IF_ERROR(CheckFiles());
-    if (disk_.is_filled_by_other_program_) return MakeError(ENOSPC);
+    if (disk_.is_filled_by_other_program_ || disk_.is_filled_by_index_) return MakeError(ENOSPC);
     std::string previous_key;
     DeviceAccess& access = disk_.job_accesses_.emplace_back(DeviceAccess::Type::kWrite, kIndexFileNumber);
     for (const IndexChange& change : changes) {
@@ -117,6 +117,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
 
   bool IsBacklogged() override { return disk_.random_() % 8 == 0 || disk_.is_index_backlogged_; }
   uint64_t GetDiskBytes() override { return disk_.GetIndexBytes(); }
+  bool IsChangingFiles() override { return disk_.is_filled_by_index_; }
   Result<> CheckFiles() override {
     return image_.index ? Result<>() : MakeError(EUCLEAN, "the index is missing");
   }
@@ -377,6 +378,15 @@ class SimulatedDisk::SimulatedVolume final : public Volume {
     return segment.allocated_bytes;
   }
 
+  Result<> TruncateSegment(SegmentNumber number, uint64_t size) override {
+    const auto entry = image_.segments.find(number);
+    if (entry == image_.segments.end()) return MakeError(ENOENT);
+    Segment& segment = entry->second;
+    MENDFS_CHECK(segment.bytes.find_first_not_of('\0') == std::string::npos);
+    segment = {.size = size, .allocated_bytes = std::min(segment.allocated_bytes, size)};
+    return {};
+  }
+
   Result<> RecycleSegment(SegmentNumber number, uint64_t size, SegmentNumber new_number) override {
     if (image_.segments.contains(new_number)) return MakeError(EEXIST);
     if (image_.segments.erase(number) == 0) return MakeError(ENOENT);
@@ -578,7 +588,8 @@ uint64_t SimulatedDisk::GetUsedBytes() const {
 }
 
 uint64_t SimulatedDisk::GetFreeBytes() const {
-  return is_filled_by_other_program_ ? 0 : SubtractSaturating(options_.capacity_bytes, GetUsedBytes());
+  if (is_filled_by_other_program_ || is_filled_by_index_) return 0;
+  return SubtractSaturating(options_.capacity_bytes, GetUsedBytes());
 }
 
 Task<Result<std::unique_ptr<Volume>>> SimulatedDisk::OpenVolume() {

@@ -139,6 +139,8 @@ class SimulatedDisk final : public Disk {
   void FailSetAsideReads(bool is_failing) { are_set_aside_segments_unreadable_ = is_failing; }
   // Another program holds every free block, and at once takes each one that is freed.
   void SetFilledByOtherProgram(bool is_filled) { is_filled_by_other_program_ = is_filled; }
+  // A compaction of the index holds every free block meanwhile.
+  void SetFilledByIndex(bool is_filled) { is_filled_by_index_ = is_filled; }
   // The index takes no checkpoint meanwhile, as while it compacts its own files.
   void SetIndexBacklogged(bool is_backlogged) { is_index_backlogged_ = is_backlogged; }
   void SetMaxLatency(Duration max_latency) { options_.max_latency = max_latency; }
@@ -206,6 +208,7 @@ class SimulatedDisk final : public Disk {
   int read_error_code_ = EIO;
   size_t failing_read_count_ = 0;
   bool is_filled_by_other_program_ = false;
+  bool is_filled_by_index_ = false;
   bool keeps_redundancy_ = false;
   bool is_index_in_page_cache_ = false;
   bool is_index_backlogged_ = false;

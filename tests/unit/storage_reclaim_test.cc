@@ -36,6 +36,20 @@ class StorageReclaimTest : public testing::TestWithParam<uint64_t>, public Simul
     EXPECT_EQ(store->Get(Table::kRecords, "key"), std::to_string(kOverwriteCount));
   }
 
+  // Appends one batch that ends beyond the allocation of its segment, and then waits for 10 s.
+  void WriteLargeBatch() {
+    store->Insert(Table::kRecords, "large", large_value_);
+    Sleep(10s);
+  }
+
+  void ExpectLargeBatchStored() {
+    ASSERT_FALSE(failure) << FormatError(*failure);
+    EXPECT_EQ(store->GetDurablePosition(), store->GetPosition());
+    ASSERT_EQ(Reopen(), 0);
+    EXPECT_EQ(store->Get(Table::kRecords, "large"), large_value_);
+  }
+
+  const std::string large_value_ = std::string(2 * kSegmentBytes, 'v');
   int overwrite_count_ = 0;
   TaskScope writer_;
 };
@@ -73,6 +87,53 @@ TEST_P(StorageReclaimTest, LogLeavesReturnedBlocksToCheckpoint) {
   writer_.Spawn(OverwriteRow());
   Sleep(10s);
   ExpectAllOverwritesStored();
+}
+
+TEST_P(StorageReclaimTest, LogWaitsForTheBlocksOfAnIndexCompaction) {
+  Sleep(2s);
+  disk.SetFilledByIndex(true);
+  WriteLargeBatch();
+  ASSERT_FALSE(failure) << FormatError(*failure);
+  EXPECT_LT(store->GetDurablePosition(), store->GetPosition());
+  disk.SetFilledByIndex(false);
+  Sleep(1s);
+  ExpectLargeBatchStored();
+}
+
+TEST_P(StorageReclaimTest, LargeBatchTakesTheBlocksOfLaterSegments) {
+  Sleep(2s);
+  disk.SetCapacity(disk.GetUsedBytes());
+  WriteLargeBatch();
+  ExpectLargeBatchStored();
+}
+
+TEST_P(StorageReclaimTest, StoreFailsIfAnotherProgramTakesTheBlocksOfALargeBatch) {
+  Sleep(2s);
+  disk.SetFilledByOtherProgram(true);
+  WriteLargeBatch();
+  ASSERT_TRUE(failure);
+  EXPECT_EQ(failure->code, ENOSPC);
+  ASSERT_EQ(Reopen(), 0);
+  EXPECT_EQ(store->GetLogSpace(), LogSpace::kAmple);
+}
+
+TEST_P(StorageReclaimTest, StalledLogAdmitsOnlyWhatItsReserveCanHold) {
+  Sleep(2s);
+  disk.SetCapacity(disk.GetUsedBytes() + 16 * kSegmentBytes);
+  Sleep(2s);
+  disk.SetHangMode(SimulatedDisk::HangMode::kWrites);
+  int row_count = 0;
+  for (; row_count < kOverwriteCount && store->GetLogSpace() < LogSpace::kCritical; ++row_count)
+    store->Insert(Table::kRecords, std::to_string(row_count), std::string(kBlockBytes, 'v'));
+  ASSERT_LT(row_count, kOverwriteCount);
+  // A checkpoint may take as many blocks as the rows have in memory.
+  disk.SetCapacity(disk.GetUsedBytes() + 16 * kSegmentBytes - row_count * kBlockBytes);
+  disk.SetHangMode(SimulatedDisk::HangMode::kNone);
+  Sleep(10s);
+  ASSERT_FALSE(failure) << FormatError(*failure);
+  EXPECT_EQ(store->GetLogSpace(), LogSpace::kAmple);
+  ASSERT_EQ(Reopen(), 0);
+  EXPECT_EQ(store->GetRowCount(Table::kRecords), row_count + 1);
 }
 
 TEST_P(StorageReclaimTest, RestartsDoNotFillTheDisk) {

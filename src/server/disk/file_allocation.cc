@@ -31,6 +31,13 @@ Result<uint64_t> AllocateFile(const std::filesystem::path& path, uint64_t size, 
   return std::min<uint64_t>(status.st_blocks * S_BLKSIZE, status.st_size);
 }
 
+Result<> TruncateFile(const std::filesystem::path& path, uint64_t size) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_WRONLY));
+  if (ftruncate(file.GetDescriptor(), size) < 0) return MakeFileError("truncate", path, errno);
+  // ext4 reuses the blocks only after the commit of its journal.
+  return file.Sync();
+}
+
 // FALLOC_FL_ZERO_RANGE would be faster, but XFS frees the blocks and allocates others.
 Result<> RecycleFile(const std::filesystem::path& path, uint64_t size,
                      const std::filesystem::path& new_path) {

@@ -240,6 +240,10 @@ class PosixVolume final : public Volume {
     return AllocateFile(GetSegmentPath(number), size, may_create);
   }
 
+  Result<> TruncateSegment(SegmentNumber number, uint64_t size) override {
+    return TruncateFile(GetSegmentPath(number), size);
+  }
+
   Result<> RecycleSegment(SegmentNumber number, uint64_t size, SegmentNumber new_number) override {
     return RecycleFile(GetSegmentPath(number), size, GetSegmentPath(new_number));
   }

@@ -97,6 +97,7 @@ class ReadOnlyVolume final : public Volume {
   Result<> SyncWatermark() override { return {}; }
   Result<> DeleteSegment(SegmentNumber) override { return {}; }
   Result<> ReplaceSegment(SegmentNumber, std::string_view) override { return MakeReadOnlyError(); }
+  Result<> TruncateSegment(SegmentNumber, uint64_t) override { return {}; }
   Result<> RecycleSegment(SegmentNumber, uint64_t, SegmentNumber) override { return {}; }
   Result<> ProbeDisk() override { return {}; }
   Result<Index*> CreateReplacementIndex(uint64_t) override { return MakeReadOnlyError(); }

@@ -164,8 +164,7 @@ class RocksDbIndex final : public Index {
     Result<> result = OpenDatabase(may_write_ ? write_mode : OpenMode::kReadOnly);
     if (!is_new && HasErrorCode(result, ENOSPC)) result = OpenDatabase(OpenMode::kReadOnly);
     RETURN_IF_ERROR(result);
-    uint64_t key_count = 0;
-    database_->GetIntProperty(rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
+    const uint64_t key_count = GetIntProperty(rocksdb::DB::Properties::kEstimateNumKeys);
     filter_.emplace([this](const auto& visit) { return VisitKeys(visit); }, key_count, cache_bytes / 2);
     return {};
   }
@@ -217,15 +216,11 @@ class RocksDbIndex final : public Index {
     const std::filesystem::path path = directory_ / kCommitFileName;
     // After a failure the name may still be a hard link to a live table file.
     RETURN_IF_ERROR(DeleteTree(path));
-    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(file_options_), file_options_, nullptr,
-                                  /*invalidate_page_cache=*/false);
-    RETURN_IF_ERROR(ConvertStatus(writer.Open(path)));
-    std::string key;
-    for (const IndexChange& change : changes) {
-      key.assign(1, change.table).append(change.key);
-      RETURN_IF_ERROR(ConvertStatus(change.value ? writer.Put(key, *change.value) : writer.Delete(key)));
+    if (Result<> written = WriteTableFile(path, changes); !written) {
+      // The partial file would keep the free blocks that the next attempt waits for.
+      std::ignore = DeleteTree(path);
+      return written;
     }
-    RETURN_IF_ERROR(ConvertStatus(writer.Finish()));
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
@@ -246,10 +241,8 @@ class RocksDbIndex final : public Index {
   }
 
   uint64_t GetDiskBytes() override {
-    uint64_t bytes = 0;
     const std::shared_lock lock(database_mutex_);
-    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &bytes);
-    return bytes;
+    return GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize);
   }
 
   // Each checkpoint spans all keys, so one compaction rewrites level 0 together with the whole base level.
@@ -258,17 +251,30 @@ class RocksDbIndex final : public Index {
   }
 
   void Compact() override {
-    if (HasRunOutOfSpace()) return;
-    DeleteObsoleteFiles();
-    uint64_t live_bytes = 0;
-    database_->GetIntProperty(rocksdb::DB::Properties::kEstimateLiveDataSize, &live_bytes);
-    std::error_code error;
-    if (live_bytes >= std::filesystem::space(directory_, error).available || error) return;
+    if (!PrepareCompaction()) return;
+    // Waits for a running compaction, whose inputs and output could otherwise leave no space for a third
+    // copy.
+    if (database_->PauseBackgroundWork().ok()) std::ignore = database_->ContinueBackgroundWork();
+    if (!PrepareCompaction()) return;
     rocksdb::CompactRangeOptions options;
     options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kSkip;
     // The listener gets the error.
     std::ignore = database_->CompactRange(options, nullptr, nullptr);
     DeleteObsoleteFiles();
+  }
+
+  bool IsChangingFiles() override {
+    using Properties = rocksdb::DB::Properties;
+    const std::shared_lock lock(database_mutex_);
+    if (is_read_only_) return false;
+    const bool may_compact = listener_->GetResult().has_value();
+    // In the order of a compaction's stages. A reader of an earlier version keeps the inputs.
+    if ((may_compact && GetIntProperty(Properties::kCompactionPending) > 0) ||
+        GetIntProperty(Properties::kNumRunningCompactions) > 0 ||
+        GetIntProperty(Properties::kNumLiveVersions) > 1)
+      return true;
+    if (may_compact) DeleteObsoleteFiles();
+    return false;
   }
 
   Result<> CheckFiles() override {
@@ -296,6 +302,33 @@ class RocksDbIndex final : public Index {
     if (!status.IsNotFound()) return status;
     value.reset();
     return rocksdb::Status::OK();
+  }
+
+  uint64_t GetIntProperty(const std::string& name) {
+    uint64_t value = 0;
+    database_->GetIntProperty(name, &value);
+    return value;
+  }
+
+  Result<> WriteTableFile(const std::filesystem::path& path, std::span<const IndexChange> changes) {
+    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(file_options_), file_options_, nullptr,
+                                  /*invalidate_page_cache=*/false);
+    RETURN_IF_ERROR(ConvertStatus(writer.Open(path)));
+    std::string key;
+    for (const IndexChange& change : changes) {
+      key.assign(1, change.table).append(change.key);
+      RETURN_IF_ERROR(ConvertStatus(change.value ? writer.Put(key, *change.value) : writer.Delete(key)));
+    }
+    return ConvertStatus(writer.Finish());
+  }
+
+  // Returns whether the disk can hold another copy of the live rows.
+  bool PrepareCompaction() {
+    if (HasRunOutOfSpace()) return false;
+    DeleteObsoleteFiles();
+    std::error_code error;
+    const uint64_t free_bytes = std::filesystem::space(directory_, error).available;
+    return !error && GetIntProperty(rocksdb::DB::Properties::kEstimateLiveDataSize) < free_bytes;
   }
 
   // Replaces the open database, if there is one. Only kReadOnly needs no free space.

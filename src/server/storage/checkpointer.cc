@@ -98,12 +98,14 @@ Task<> Checkpointer::WaitForIndexCompaction() {
 // Changes that need no reserve add table files, and only a compaction frees the rows that they replace.
 Task<> Checkpointer::CompactIndex() {
   CountBranch("index compacted before a checkpoint");
+  co_await space_.WaitUntilLogHasBlocks();
   TaskScope pause;
   pause.Spawn(space_.PauseLogWhenRunningOut());
   co_await core_.volume.Execute(WorkQueue::kBackground, [&index = core_.index] { index.Compact(); });
 }
 
 Task<Result<>> Checkpointer::Commit(std::shared_ptr<Checkpoint> checkpoint) {
+  co_await space_.WaitUntilLogHasBlocks();
   TaskScope pause;
   pause.Spawn(space_.PauseLogWhenRunningOut());
   auto commit = [&index = core_.index, checkpoint = std::move(checkpoint)] {

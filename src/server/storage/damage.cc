@@ -46,6 +46,7 @@ class DamageDetectingIndex final : public Index {
     return index_->GetCompactionBytes(disk_bytes);
   }
   void Compact() override { index_->Compact(); }
+  bool IsChangingFiles() override { return index_->IsChangingFiles(); }
   Result<> CheckFiles() override { return index_->CheckFiles(); }
   bool TakeBackgroundFailure() override { return index_->TakeBackgroundFailure(); }
 

@@ -108,6 +108,8 @@ class Index {
   // Frees the space of all replaced and erased rows now, if the disk can hold the result beside them. The
   // next Commit reports a failure. REQUIRES: the caller of Commit.
   virtual void Compact() {}
+  // Whether the index is about to take or free blocks by itself, for a compaction or after one.
+  virtual bool IsChangingFiles() = 0;
   // Fails with EUCLEAN if a file of the index is missing.
   virtual Result<> CheckFiles() = 0;
   // Whether a scan or compaction that the index runs by itself has failed since the last call. Never blocks.
@@ -182,6 +184,8 @@ class Volume {
   // Allocates the first `size` bytes of the segment as far as the disk has space, and changes no content.
   // Returns how many leading bytes are allocated, which is 0 for a segment that stays missing.
   virtual Result<uint64_t> AllocateSegment(SegmentNumber number, uint64_t size, bool may_create) = 0;
+  // Returns the blocks after the first `size` bytes to the file system. REQUIRES: the segment is unused.
+  virtual Result<> TruncateSegment(SegmentNumber number, uint64_t size) = 0;
   // Durably turns the first `size` bytes of an unused segment into zeros, discards the others, and renames
   // it, without returning its blocks to the file system. Fails with EEXIST if `new_number` exists.
   virtual Result<> RecycleSegment(SegmentNumber number, uint64_t size, SegmentNumber new_number) = 0;

@@ -1,6 +1,7 @@
 #include "server/storage/log_reserve.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "base/saturating.h"
 #include "base/test_hooks.h"
@@ -56,6 +57,10 @@ uint64_t LogReserve::GetBytes() const {
        entry != allocated_bytes_.end(); ++entry)
     byte_count += GetUnwrittenBytes(entry->first);
   return byte_count;
+}
+
+uint64_t LogReserve::GetMaxBatchBytes() const {
+  return GetBytes() - GetUnwrittenBytes(core_.log.GetCurrentSegment() + kSegmentNumberStep);
 }
 
 uint64_t LogReserve::GetSpendableBytes() const {
@@ -136,6 +141,29 @@ Task<Result<>> LogReserve::Refill(uint64_t spare_bytes) {
     }
     const uint64_t spendable_bytes = SubtractSaturating(GetAllocatedBytes(number), offset + margin_bytes);
     missing_bytes = SubtractSaturating(missing_bytes, spendable_bytes);
+  }
+  co_return {};
+}
+
+Task<Result<>> LogReserve::Shrink(uint64_t byte_count) {
+  const SegmentNumber last_kept_number =
+      std::max(core_.log.GetCurrentSegment(), core_.log.GetWrittenSegment() + kSegmentNumberStep);
+  std::vector<SegmentExtent> extents;
+  for (SegmentNumber number = FindLastSegment(); number > last_kept_number && byte_count > 0;
+       number -= kSegmentNumberStep) {
+    const uint64_t size = GetAllocatedBytes(number);
+    extents.push_back({number, RoundDownToBlock(SubtractSaturating(size, byte_count))});
+    byte_count = SubtractSaturating(byte_count, size);
+  }
+  if (byte_count > 0) co_return {};
+  CountBranch("log takes blocks from its later segments");
+  for (const SegmentExtent& extent : extents) allocated_bytes_[extent.number] = extent.size;
+  for (const SegmentExtent& extent : extents) {
+    auto truncate = [&volume = core_.volume, extent] {
+      return volume.TruncateSegment(extent.number, extent.size);
+    };
+    const Result<> result = co_await core_.volume.RunJob(WorkQueue::kForeground, std::move(truncate));
+    if (!HasErrorCode(result, ENOENT)) CO_RETURN_IF_ERROR(result);
   }
   co_return {};
 }

@@ -22,7 +22,12 @@ class LogReserve {
   Task<Result<>> Refill(uint64_t spare_bytes);
   // Deletes a dropped segment of `size` bytes, or with `keeps_blocks` adds it to a reserve that has room.
   Task<Result<>> ReleaseSegment(SegmentNumber number, uint64_t size, bool keeps_blocks);
+  // Returns `byte_count` bytes from the end of the reserve to the file system, or none if it has fewer.
+  // REQUIRES: the log has a missing extent, and Refill is not running.
+  Task<Result<>> Shrink(uint64_t byte_count);
   uint64_t GetBytes() const;
+  // What a batch at the end of the log can get without a free block, in its own segment or by Shrink.
+  uint64_t GetMaxBatchBytes() const;
   uint64_t GetTargetBytes() const;
 
   // These two are for a disk without free blocks, where the log cannot pass the end of an allocation.

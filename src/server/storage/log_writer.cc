@@ -110,6 +110,23 @@ Task<> LogWriter::PauseWrites() {
   co_await scheduler_.SleepUntil(kNoDeadline);
 }
 
+void LogWriter::RetryMissingExtent() {
+  missing_extent_.reset();
+  extent_retried_.NotifyAll();
+}
+
+Task<> LogWriter::WaitForExtent(SegmentExtent extent) {
+  while (missing_extent_) co_await extent_retried_.Wait();
+  CountBranch("log waits for blocks");
+  missing_extent_ = extent;
+  awaited_bytes_written_.NotifyOne();
+  co_await extent_retried_.Wait();
+}
+
+SegmentNumber LogWriter::GetWrittenSegment() const {
+  return (sealed_.empty() ? open_ : sealed_.front()->batch).GetCursor().segment;
+}
+
 std::string_view LogWriter::SealedBatch::Encode(uint64_t store_id) {
   if (encoded.bytes.empty()) encoded = batch.Encode(store_id, *buffer);
   return encoded.bytes;
@@ -162,7 +179,13 @@ Task<> LogWriter::WriteBatches() {
     if (failure_.HasFailed()) co_return;
     if (sealed_.size() > 1) encoding.Spawn(EncodeAhead(sealed_[1]));
     const std::shared_ptr<SealedBatch> sealed = sealed_.front();
-    if (!failure_.Check(co_await WriteBatch(sealed)) || failure_.HasFailed()) co_return;
+    Result<> written = co_await WriteBatch(sealed);
+    if (HasErrorCode(written, ENOSPC)) {
+      const LogCursor cursor = sealed->batch.GetCursor();
+      co_await WaitForExtent({cursor.segment, cursor.offset + sealed->batch.GetHeader().GetBatchSize()});
+      written = co_await WriteBatch(sealed);
+    }
+    if (!failure_.Check(written) || failure_.HasFailed()) co_return;
     if (!failure_.Check(watermark_.Advance(durable_position_ + 1))) co_return;
     parity_.AddBatch(sealed->encoded.parity);
     RecordSyncTime();
@@ -206,10 +229,14 @@ Task<> LogWriter::EncodeAhead(std::shared_ptr<SealedBatch> sealed) {
 }
 
 Task<> LogWriter::PrepareNextSegment(SegmentNumber number) {
-  auto file = co_await volume_.RunJob(WorkQueue::kForeground,
-                                      [&volume = volume_, number, size = superblock_.segment_bytes] {
-                                        return volume.OpenSegment(number, size);
-                                      });
+  const auto open_segment = [&volume = volume_, number, size = superblock_.segment_bytes] {
+    return volume.OpenSegment(number, size);
+  };
+  auto file = co_await volume_.RunJob(WorkQueue::kForeground, open_segment);
+  if (HasErrorCode(file, ENOSPC)) {
+    co_await WaitForExtent({.number = number});
+    file = co_await volume_.RunJob(WorkQueue::kForeground, open_segment);
+  }
   if (!failure_.Check(file)) co_return;
   next_file_ = std::move(*file);
   write_possible_.NotifyOne();

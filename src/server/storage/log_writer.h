@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/scheduler.h"
@@ -40,6 +41,13 @@ class LogWriter {
   // Starts no write until the task is cancelled.
   Task<> PauseWrites();
 
+  // After ENOSPC the log waits for the blocks of this extent. One of size 0 is a segment to be created.
+  std::optional<SegmentExtent> GetMissingExtent() const { return missing_extent_; }
+  // Repeats the step that has failed for GetMissingExtent. A second ENOSPC fails the store.
+  void RetryMissingExtent();
+
+  // That of the oldest batch that is not durable. The log has opened no segment after its successor.
+  SegmentNumber GetWrittenSegment() const;
   SegmentNumber GetCurrentSegment() const { return open_.GetCursor().segment; }
   LogPosition GetPosition() const { return open_.GetCursor().position - (open_.IsEmpty() ? 1 : 0); }
   LogPosition GetDurablePosition() const { return durable_position_; }
@@ -52,7 +60,8 @@ class LogWriter {
 
   Task<> WaitUntilDurable(LogPosition position);
   Waiter WaitForSync(TimePoint deadline) { return batch_synced_.Wait(deadline); }
-  // Resumes once GetWrittenBytes reaches `byte_count`, or at `deadline`. Only one task may wait.
+  // Resumes once GetWrittenBytes reaches `byte_count`, an extent becomes missing, or at `deadline`. Only one
+  // task may wait.
   Waiter WaitForWrittenBytes(uint64_t byte_count, TimePoint deadline);
 
  private:
@@ -72,6 +81,7 @@ class LogWriter {
   Task<Result<>> WriteBatch(std::shared_ptr<SealedBatch> sealed);
   Task<> EncodeAhead(std::shared_ptr<SealedBatch> sealed);
   Task<> PrepareNextSegment(SegmentNumber number);
+  Task<> WaitForExtent(SegmentExtent extent);
   void AssignBuffer(SealedBatch& sealed);
 
   Scheduler& scheduler_;
@@ -97,6 +107,8 @@ class LogWriter {
   Duration peak_latency_{};
   TimePoint peak_time_ = scheduler_.GetTime();
   bool is_tail_sealed_ = true;  // The newest sealed batch is empty.
+  std::optional<SegmentExtent> missing_extent_;
+  Signal extent_retried_{scheduler_};
   Signal seal_needed_;
   Signal write_possible_;
   Signal batch_synced_;

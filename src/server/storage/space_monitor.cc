@@ -1,5 +1,8 @@
 #include "server/storage/space_monitor.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/saturating.h"
@@ -10,6 +13,9 @@ namespace {
 
 constexpr Duration kBusyInterval = 50ms;
 constexpr Duration kIdleInterval = 1s;
+constexpr Duration kAllocationRetryInterval = 10ms;
+// While nothing in the store holds blocks temporarily. The file system can free those of a deleted file late.
+constexpr int kMaxIdleAllocationCount = 10;
 constexpr uint64_t kReservedSegmentCount = 8;
 // Up to this share of the capacity, what the store cannot use counts as overhead of the file system.
 constexpr uint64_t kMaxOverheadPercent = 10;
@@ -48,9 +54,58 @@ Task<> SpaceMonitor::Run() {
                                              GetSegmentMarginBytes(core_.superblock));
     co_await core_.log.WaitForWrittenBytes(measured_log_bytes_ + interval_bytes,
                                            core_.scheduler.GetTime() + kBusyInterval);
-    if (core_.IsQuiescent())
+    if (core_.IsQuiescent() && !core_.log.GetMissingExtent())
       co_await core_.log.WaitForSync(core_.scheduler.GetTime() + kIdleInterval - kBusyInterval);
+    if (const std::optional<SegmentExtent> extent = core_.log.GetMissingExtent()) {
+      spdlog::info("the disk has no free block, so the log waits for those of segment {}", extent->number);
+      if (!core_.failure.Check(co_await AllocateForLog(*extent))) break;
+      core_.log.RetryMissingExtent();
+    }
   } while (core_.failure.Check(co_await Measure()));
+}
+
+// The store's other writers return the blocks that they take, or leave the log to its reserve. None starts
+// meanwhile. So only another program can make this end without the extent.
+Task<Result<>> SpaceMonitor::AllocateForLog(SegmentExtent extent) {
+  Volume& volume = core_.volume;
+  // The allocated bytes include the file system's own blocks.
+  const uint64_t margin_bytes = GetSegmentMarginBytes(core_.superblock);
+  const uint64_t size = extent.size + margin_bytes;
+  const auto is_changing_files = [&index = core_.index] { return index.IsChangingFiles(); };
+  const auto allocate = [&volume, extent, size] {
+    return volume.AllocateSegment(extent.number, size, /*may_create=*/extent.size == 0);
+  };
+  for (int idle_count = 0; idle_count < kMaxIdleAllocationCount;) {
+    const bool is_busy =
+        releasing_task_count_ > 0 || co_await volume.RunJob(WorkQueue::kForeground, is_changing_files);
+    CO_ASSIGN_OR_RETURN(const uint64_t allocated_bytes,
+                        co_await volume.RunJob(WorkQueue::kForeground, allocate));
+    CO_RETURN_IF_ERROR(co_await Measure());
+    if (allocated_bytes >= size) break;
+    if (!is_busy && idle_count++ == 0) {
+      CO_RETURN_IF_ERROR(co_await log_reserve_.Shrink(size - allocated_bytes));
+    } else {
+      co_await core_.scheduler.Sleep(kAllocationRetryInterval);
+    }
+  }
+  co_return {};
+}
+
+Task<> SpaceMonitor::WaitUntilLogHasBlocks() {
+  while (core_.log.GetMissingExtent()) co_await measured_.Wait();
+}
+
+bool SpaceMonitor::IsLogBacklogFull() const {
+  const uint64_t backlog_bytes = core_.log.GetAppendedBytes() - core_.log.GetWrittenBytes();
+  // The other half is for the mutations that have been admitted already.
+  return backlog_bytes > GetSegmentMarginBytes(core_.superblock) &&
+         CouldBlockIndexCompaction(core_.state.GetMemoryBytes()) &&
+         backlog_bytes > log_reserve_.GetMaxBatchBytes() / 2;
+}
+
+LogSpace SpaceMonitor::GetLogSpace() const {
+  if (IsLogBacklogFull()) return LogSpace::kExhausted;
+  return HasFreeBlocks() ? LogSpace::kAmple : log_reserve_.GetLevel();
 }
 
 Task<> SpaceMonitor::KeepLogInAllocatedBlocks() {
@@ -65,7 +120,8 @@ Task<> SpaceMonitor::KeepLogInAllocatedBlocks() {
 }
 
 bool SpaceMonitor::HasFreeBlocks(uint64_t byte_count) const {
-  return space_.free_bytes >= byte_count + 2 * GetSegmentMarginBytes(core_.superblock);
+  return !core_.log.GetMissingExtent() &&
+         space_.free_bytes >= byte_count + 2 * GetSegmentMarginBytes(core_.superblock);
 }
 
 uint64_t SpaceMonitor::GetCheckpointBytes() const {
@@ -91,6 +147,8 @@ bool SpaceMonitor::CouldBlockIndexCompaction(uint64_t memory_bytes) const {
 bool SpaceMonitor::IsRunningOut() const { return HasFreeBlocks() && CouldBlockIndexCompaction(0); }
 
 Task<> SpaceMonitor::PauseLogWhenRunningOut() {
+  ++releasing_task_count_;
+  const absl::Cleanup finish_task = [this] { --releasing_task_count_; };
   while (!IsRunningOut()) co_await core_.log.WaitForSync(kNoDeadline);
   CountBranch("log pauses while space is released");
   co_await core_.log.PauseWrites();

@@ -25,6 +25,7 @@ class SpaceMonitor {
   // Whether garbage is worth reclaiming at a high cost.
   bool IsTight() const { return GetFreeBytes() < 2 * GetReserveBytes(); }
   // Whether the file system, whatever the capacity option, can allocate `byte_count` bytes and a few more.
+  // False while the log waits for blocks.
   bool HasFreeBlocks(uint64_t byte_count = 0) const;
   bool HasBlocksForCheckpoint() const { return HasFreeBlocks(GetCheckpointBytes()); }
   // Whether a checkpoint of `memory_bytes` could take the blocks that the index's compaction needs.
@@ -32,9 +33,11 @@ class SpaceMonitor {
   // Whether the log is about to take the blocks that a checkpoint and the index's compaction need.
   bool IsRunningOut() const;
   // Runs beside work that releases space, and pauses the log from IsRunningOut until it is cancelled.
-  // REQUIRES: that work waits only for the disk.
+  // A log that lacks blocks waits for that work. REQUIRES: the work waits only for the disk.
   Task<> PauseLogWhenRunningOut();
-  LogSpace GetLogSpace() const { return HasFreeBlocks() ? LogSpace::kAmple : log_reserve_.GetLevel(); }
+  // Precedes work that takes blocks without a check of HasFreeBlocks.
+  Task<> WaitUntilLogHasBlocks();
+  LogSpace GetLogSpace() const;
   bool FitsInLogAllocation(uint64_t byte_count) const { return log_reserve_.HasSpace(byte_count); }
   // Returns the space of a dropped segment. Another program would take it from a file system that is full.
   Task<Result<>> ReleaseSegment(SegmentNumber number, uint64_t size) {
@@ -44,6 +47,9 @@ class SpaceMonitor {
  private:
   Task<Result<>> Measure();
   Task<> KeepLogInAllocatedBlocks();
+  Task<Result<>> AllocateForLog(SegmentExtent extent);
+  // Whether further mutations could make the unwritten batches depend on blocks that the index may take.
+  bool IsLogBacklogFull() const;
   uint64_t GetCheckpointBytes() const;
   // The free bytes that the reserve of the log may allocate.
   uint64_t GetSpareBytes() const;
@@ -55,6 +61,7 @@ class SpaceMonitor {
   StoreCore& core_;
   LogReserve log_reserve_{core_};
   Signal measured_{core_.scheduler};
+  size_t releasing_task_count_ = 0;  // The calls of PauseLogWhenRunningOut.
   DiskSpace space_;
   uint64_t log_reserve_bytes_ = 0;  // When `space_` was measured.
   uint64_t index_bytes_ = 0;

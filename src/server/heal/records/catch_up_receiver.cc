@@ -66,6 +66,7 @@ struct CatchUpReceiver::Page {
   StateBatch batch;
   DecodedRecords decoded;
   std::vector<uint32_t> refused_indexes;
+  bool lacks_space = false;  // Some record was not installed, so the sender must repeat the page.
 };
 
 Task<Outcome<CatchUpReply>> CatchUpReceiver::HandleCatchUp(const CatchUpRequest& request) {
@@ -107,6 +108,7 @@ Task<Outcome<CatchUpReply>> CatchUpReceiver::InstallPage(const CatchUpRequest& r
             std::move(*decoded)};
   for (std::vector<BatchItem> items = page.batch.ListItems(); !items.empty();) {
     if (!co_await InstallSomeRecords(page, items)) co_return tl::unexpected(Status::kBusy);
+    if (page.lacks_space) co_return tl::unexpected(Status::kNoSpace);
   }
   if (!replica.identity.IsVoterInSameEpoch(request.header)) co_return tl::unexpected(Status::kWrongEpoch);
   const CatchUpReply reply{replica.identity.AnnouncePosition(), std::move(page.refused_indexes),
@@ -186,6 +188,11 @@ void CatchUpReceiver::InstallOrRefuse(Page& page, BatchItem& item) {
   if (!item.version.HasRecord() && may_lack_tombstone && IsEnabled(SafetyRule::kOldRecordsCheckHorizon)) {
     CountBranch("logged record is older than the horizon");
     page.refused_indexes.push_back(page.decoded.request_indexes[item.index]);
+    return;
+  }
+  if (replica.store.GetLogSpace() == LogSpace::kExhausted) {
+    CountBranch("logged record finds no space in the log");
+    page.lacks_space = true;
     return;
   }
   CountBranch("logged record installed");

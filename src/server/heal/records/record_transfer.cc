@@ -157,6 +157,8 @@ Task<std::vector<size_t>> FetchRecords(HealContext& context, size_t peer_index, 
         CountBranch("fetch outdated by a tombstone drop");
       } else if (MayBeBelowLostRecord(replica, batch.GetKey(item.index), peer_index)) {
         CountBranch("fetch of a lost key ignored");
+      } else if (replica.store.GetLogSpace() == LogSpace::kExhausted) {
+        CountBranch("fetched record finds no space in the log");
       } else if (received && InstallRecord(replica, batch, item, *received)) {
         complete_indexes.push_back(item.index);
       }
