@@ -375,6 +375,27 @@ TEST_F(RemoteReplacedFileTest, SalvagedReplicaDerivesItsAnnouncementWithoutTheOt
   RunWhenHealed(scenario());
 }
 
+// A stale slot map could hide the set that has the receipt.
+TEST_F(RemoteReplacedFileTest, SalvagedReplicaDoesNotVoteWithoutTheSlotMapsOfItsSources) {
+  const auto scenario = [&]() -> Task<> {
+    co_await DestroyAnnouncement();
+    GetServer(3).Crash(CrashType::kProcess);
+    cluster_.fabric.observe_request = [this](const Buffer& message) {
+      const Result<RequestEnvelope> envelope = DecodeRequest(message);
+      if (envelope && std::holds_alternative<GetSlotMapRequest>(envelope->request))
+        cluster_.fabric.ResetConnections(GetServer(3).host);
+    };
+    for (const size_t index : {0, 1, 3}) GetServer(index).Start();
+    co_await Sleep(10s);
+    EXPECT_TRUE(HasErrorCode(co_await GetAttributes(observer_, file_id_), EROFS));
+    cluster_.fabric.observe_request = nullptr;
+    for (const size_t index : {2, 4}) GetServer(index).Start();
+    co_await Sleep(1min);
+    EXPECT_TRUE(HasErrorCode(co_await GetAttributes(observer_, file_id_), ESTALE));
+  };
+  RunWhenHealed(scenario());
+}
+
 TEST_F(RemoteReplacedFileTest, SalvageRestoresTheLinkCountIfTheAnnouncementIsNotDerived) {
   hooks_.rule = SafetyRule::kLostAnnouncementsAreRestored;
   const auto scenario = [&]() -> Task<> {

@@ -9,7 +9,6 @@
 #include "base/codec.h"
 #include "base/test_hooks.h"
 #include "rpc/call.h"
-#include "rpc/map_refresher.h"
 #include "server/heal/table_cursor.h"
 #include "server/replica/deferred_keys.h"
 
@@ -35,11 +34,21 @@ Task<bool> CopyPendingUnlinks(HealContext& context, ReplicaSet& set, size_t repl
   }
 }
 
+// Afterwards the slot map has each move that has taken a receipt from the replica.
+Task<bool> CopySlotMap(ReplicaSet& set, size_t replica_index) {
+  ClusterClient& cluster = set.GetCluster();
+  const Outcome<SlotMapReply> reply = co_await CallReplica(set, replica_index, cluster.MakeSlotMapRequest());
+  if (reply) cluster.MergeSlotMapReply(*reply);
+  co_return reply && !cluster.LacksSets();
+}
+
 // One of any two replicas holds each chosen receipt, or a later value of its entry.
 Task<bool> CopyFromQuorum(HealContext& context, ReplicaSet& set) {
   size_t copy_count = 0;
-  for (size_t index = 0; index < kReplicaCount && copy_count < kQuorumSize; ++index)
-    copy_count += co_await CopyPendingUnlinks(context, set, index) ? 1 : 0;
+  for (size_t index = 0; index < kReplicaCount && copy_count < kQuorumSize; ++index) {
+    if (!co_await CopyPendingUnlinks(context, set, index)) continue;
+    if (co_await CopySlotMap(set, index)) ++copy_count;
+  }
   co_return copy_count == kQuorumSize;
 }
 
@@ -53,7 +62,6 @@ Task<std::optional<size_t>> CopyFromAllSets(HealContext& context) {
     for (const size_t set_index : std::exchange(set_indexes, {})) {
       if (!co_await CopyFromQuorum(context, cluster.GetSet(set_index))) co_return set_index;
     }
-    co_await cluster.GetMapRefresher().FetchNow();
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       const SlotLocation location = cluster.GetSlotMap().GetLocation(slot);
       if (std::exchange(move_ids[slot], location.move_id) != location.move_id || is_first_pass)
@@ -105,8 +113,8 @@ Task<Outcome<PendingUnlinks>> ListPendingUnlinks(Replica& replica, const ListPen
   for (const Key& key : keys) {
     if (!is_entry(key)) continue;
     co_await replica.scheduler.YieldIfStepOver();
-    const RowPins pins = co_await replica.records.LoadRows(key, KeyAccess::kRead);
     replica.records.EvictStates(kEvictionsPerUse);
+    const RowPins pins = co_await replica.records.LoadRows(key, KeyAccess::kRead);
     const Record record = replica.records.LoadRecord(key);
     if (!record.version.HasRecord()) continue;
     const auto value = DecodeTrusted<Value>(record.value);
