@@ -5,11 +5,11 @@
 #include <set>
 
 #include "client/projects/settings.h"
-#include "server/replica/lost_keys.h"
 #include "simulation/fault_injector.h"
 #include "simulation/faulty_client.h"
 #include "simulation/final_check.h"
 #include "simulation/history_checker.h"
+#include "simulation/key_recovery.h"
 #include "simulation/membership_check.h"
 #include "simulation/message_format.h"
 #include "simulation/redundancy_check.h"
@@ -22,6 +22,7 @@ namespace {
 constexpr Duration kTimeLimit = 100s;
 // The cluster has had 10 s without a new fault by then.
 constexpr Duration kOperatorTime = kMaxInjectionTime + 10s;
+constexpr Duration kOperatorInterval = 5s;
 constexpr std::string_view kBlockedFileBranch = "undecided version of a peer marked as lost";
 
 SimulatedClusterOptions MakeClusterOptions(SimulatedClusterOptions cluster, const RunOptions& options) {
@@ -29,14 +30,6 @@ SimulatedClusterOptions MakeClusterOptions(SimulatedClusterOptions cluster, cons
   cluster.initial_feature_level = 0;
   cluster.max_feature_level = std::max<FeatureLevel>(cluster.max_feature_level, 1);
   return cluster;
-}
-
-// REQUIRES: the server is stopped.
-Task<> AcceptLostKeys(SimulatedServer& server) {
-  const auto store = co_await OpenStore(server.host, server.disk, server.GetOptions().store, {});
-  MENDFS_CHECK(store.has_value());
-  LostKeys(**store).AcceptLoss();
-  co_await (*store)->SealLog();
 }
 
 class Run final : public TestHooks {
@@ -105,6 +98,7 @@ class Run final : public TestHooks {
     }
     if (HasStoreFilledItsDisk())
       verdict = MakeError(ENOSPC, "a store has failed on a disk that it filled itself");
+    if (!key_recovery_) verdict = key_recovery_;
     if (!validation_) verdict = validation_;
     if (!memberships_.GetVerdict()) verdict = memberships_.GetVerdict();
     // A wrong answer is the more precise symptom.
@@ -159,25 +153,29 @@ class Run final : public TestHooks {
     }
   }
 
-  // Acts like `server recover-keys` for KnownIssueDamagedUndecidedWriteDoesNotBlockItsFile. No checker
-  // excuses it, so the run fails if that undoes an acknowledged write.
-  Task<> RecoverBlockedFiles() {
+  // For KnownIssueDamagedUndecidedWriteDoesNotBlockItsFile. No checker excuses the operator, so the run fails
+  // if that undoes an acknowledged write, or if a key is blocked for another reason.
+  Task<> RecoverBlockedFiles(const FaultInjector& injector) {
     co_await administrator_.host.Sleep(kOperatorTime);
-    for (SimulatedServer& server : cluster_.servers) {
-      if (!blocked_hosts_.contains(&server.host) || !server.IsRunning()) continue;
-      CountBranch("operator recovers a blocked file");
-      co_await server.ShutDown();
-      co_await AcceptLostKeys(server);
-      server.Start();
+    while (injector.HasDamagedDisk() && !blocked_hosts_.empty()) {
+      for (SimulatedServer& server : cluster_.servers) {
+        if (!blocked_hosts_.contains(&server.host) || !server.IsRunning()) continue;
+        if (!co_await AreAllLostKeysDamaged(administrator_, server)) continue;
+        CountBranch("operator recovers a blocked file");
+        blocked_hosts_.erase(&server.host);
+        if (Result<> result = co_await RecoverLostKeys(administrator_, server); !result)
+          key_recovery_ = std::move(result);
+      }
+      co_await administrator_.host.Sleep(kOperatorInterval);
     }
   }
 
   Task<> RunPhases(Result<>& verdict) {
-    TaskScope recovery;
-    recovery.Spawn(RecoverBlockedFiles());
     Workload workload(simulation_, cluster_, scenario_, recorder_, fault_trigger_);
     FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder_.GetHistory(),
                            fault_trigger_, takeover_, moves_ ? &*moves_ : nullptr);
+    TaskScope recovery;
+    recovery.Spawn(RecoverBlockedFiles(injector));
     TaskGroup moves(administrator_.host);
     if (moves_) moves.Spawn(moves_->Run(workload, recorder_.GetHistory()));
     TaskGroup project(administrator_.host);
@@ -231,10 +229,11 @@ class Run final : public TestHooks {
   Recorder recorder_;
   std::optional<MoveWorkload> moves_;
   EventCounts event_counts_;
-  std::set<const SimulatedHost*> blocked_hosts_;  // Those that have taken kBlockedFileBranch.
+  std::set<const SimulatedHost*> blocked_hosts_;  // From kBlockedFileBranch until their recovery.
   MembershipObserver memberships_;
   Result<> redundancy_;
   Result<> validation_;
+  Result<> key_recovery_;
   bool is_workload_finished_ = false;
   EventIndex restamp_index_ = std::numeric_limits<EventIndex>::max();  // Of the first kAbandonedStampBranch.
 };

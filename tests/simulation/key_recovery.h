@@ -1,0 +1,15 @@
+// The operator's part when a server refuses files whose undecided write has only a damaged copy.
+#pragma once
+
+#include "support/simulated_cluster.h"
+
+namespace mendfs {
+
+// Whether `server` has lost keys, and each holder of each one lacks a blob of its undecided version. It
+// examines a copy of the disk, because a restart could hide another cause.
+Task<bool> AreAllLostKeysDamaged(SimulatedClient& administrator, SimulatedServer& server);
+
+// `mendfs server recover-keys --accept-data-loss`, and then `mendfs repair`, which must find no problem.
+Task<Result<>> RecoverLostKeys(SimulatedClient& administrator, SimulatedServer& server);
+
+}  // namespace mendfs
