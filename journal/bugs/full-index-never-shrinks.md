@@ -27,3 +27,5 @@ An index that exceeds the free space is left to RocksDB's own compaction, as bef
 While a checkpoint was slow, the log took the compaction's blocks, because it paused only at four segments. And one burst of 5.6 MB, probably from repair, grew the live rows beyond the free space.
 Either way no compaction ever fitted again. Pausing the log as soon as it would take the compaction's blocks left 1 failure in 10 runs.
 With twice the compaction's space in the reserve as well, since repair may take half of it, 12 of 12 runs passed at a load average of 400. The reserve grows by up to 1 GiB, or an eighth of a large index.
+
+**It still failed**, in 1 of about 30 runs: [the log met a disk without free blocks](log-outgrows-free-blocks.md).

@@ -46,7 +46,8 @@ The receipt survives, so that can be fixed.
 
 A starting replica answers that request once its log is verified, so two sets that each have a dead disk and such a loss do not wait for each other. `server recover` ends the wait.
 The first version waited for sets without slots, and could miss a receipt whose slot moved; a review found both. It now asks the owners of slots, and again each one that has gained a slot meanwhile. No test covers that.
-A second review found a remaining gap, not reproduced: `FetchNow` also returns after a failed fetch, and a stale slot map then hides a new owner. It should repeat until the map has the newest version that a reply has shown.
+A second review found a gap, not reproduced: the background fetch of the slot map could fail unnoticed, and a stale map then hid a new owner. A source now counts only once it has also sent its slot map, after its receipts.
+`SalvagedReplicaDoesNotVoteWithoutTheSlotMapsOfItsSources` fails each such request, but moves no receipt. It also found that the listing evicted a key's state between loading and reading it, which could block the event loop on the disk.
 An announcement could also be lost *before* its commit, which the receipts would then miss. So a client relies on an announcement only if its commit ends within one lease of it, and the replica reads the receipts a lease after its start.
 The test of that rule shows only that a late commit waits, and not the whole interleaving.
 
