@@ -13,6 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from acl_support import DEFAULT_ACL, get_acl, set_acl
 from interrupted_changes import start_interrupted_changes
 from local_cluster import Cluster, kill_processes, parse_report, run_command, run_mendfs, wait_until
 
@@ -26,6 +27,7 @@ ADDED_SERVER_INDEXES = (10, 11, 12)
 GROWN_PIECE_COUNT = 300
 PROJECT_FILE_COUNT = 20
 PROJECT_MAX_BYTES = 10**12
+PROJECT_ACL = "u::rw-,u:1234:rw-,g::r--,m::rw-,o::---"
 TRASH_SECONDS = 300_000_000
 MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
 
@@ -102,13 +104,14 @@ def write_in_pieces(path: Path) -> None:
 
 
 def write_project(cluster: Cluster) -> None:
-    """Leaves /show with a quota, a file of grown blobs, and a tree and a replaced file in its trash."""
+    """Leaves /show with a quota, ACLs, a file of grown blobs, and a tree and a replaced file in its trash."""
     project = cluster.mounts[0] / "show"
     (project / "removed").mkdir(parents=True)
     for index in range(PROJECT_FILE_COUNT):
         (project / "removed" / str(index)).write_bytes(make_content(f"removed {index}", 1000))
     run_mendfs("project", "set", "--config", cluster.config, "/show", "--max-bytes", PROJECT_MAX_BYTES,
                "--trash-seconds", TRASH_SECONDS, "--trash-replaced")
+    set_acl(project, PROJECT_ACL, DEFAULT_ACL)
     (project / "pieces").write_text("replaced")
     write_in_pieces(project / "temporary")
     (project / "temporary").rename(project / "pieces")
@@ -120,6 +123,7 @@ def check_project(cluster: Cluster) -> None:
     project = cluster.mounts[0] / "show"
     expected_files = {"pieces": b"".join(list_pieces("temporary")), "late": b"".join(list_pieces("late"))}
     assert {path.name: path.read_bytes() for path in project.iterdir()} == expected_files
+    assert get_acl(project, DEFAULT_ACL) == get_acl(project / "pieces") == PROJECT_ACL
     expected_usage = {
         "used_bytes": sum(map(len, expected_files.values())), "file_count": len(expected_files),
         "trash_file_count": PROJECT_FILE_COUNT + 1, "max_bytes": PROJECT_MAX_BYTES,
