@@ -15,7 +15,7 @@ and copies everything again. The target is 20,000 small files a second from one 
 | Threads | one session, as `put -r`; or several | Up to eight. A file takes about 225 µs of the client's CPU at `-O1`, with its local calls, so one event loop cannot reach the target. The walk stays on one thread, and hands out batches of 32 names. |
 | A changing source | two passes, as `put`; or the change time | The change time. A second pass reads a large file from the old filer twice. It misses a store to a shared mapping, as rsync does. |
 | Errors | stop at the first, as the other commands; or go on | Go on, since one unreadable file would otherwise block every later run at the same place. Errors that would recur for every file stop it. |
-| An ACL | refuse the file; keep the mode, as `cp -a` does; or narrow it | Narrow it, and report it. The group bits of such a file are its mask, so `group::---` with one named user arrives as 660 by `cp -a`. |
+| An ACL (since [ACLs](acls.md), only one with over 250 entries) | refuse the file; keep the mode, as `cp -a` does; or narrow it | Narrow it, and report it. The group bits of such a file are its mask, so `group::---` with one named user arrives as 660 by `cp -a`. |
 
 A directory's id is shared between sessions only after its creator has materialized it. Hard links need one table for all threads. Its key has the size and the time besides
 the inode number, which a local file system may reuse during the copy.

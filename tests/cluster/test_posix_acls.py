@@ -102,7 +102,7 @@ def describe_files(root, names):
     return {name: describe_file(root / name) for name in names if (root / name).exists()}
 
 
-def compare_random_calls(local_root, mounts, seed, call_count):
+def compare_random_calls(local_root, mounts, seed, call_count, hides_callers=False):
     def call_function(actor, root, function, arguments):
         values = [root / value if value in ALL_NAMES else value for value in arguments]
         return callers[actor](function, *values)
@@ -120,7 +120,10 @@ def compare_random_calls(local_root, mounts, seed, call_count):
             function, *arguments = choose_call(generator)
             description = f"call {index} by {actor}: {function.__name__}{arguments} on {files}"
             expected_code = call_function(actor, local_root, function, arguments)
-            assert call_function(actor, mount, function, arguments) == expected_code, description
+            code = call_function(actor, mount, function, arguments)
+            # The known issue of test_mkdir_of_an_existing_name_is_not_stale_after_a_foreign_chmod.
+            is_known_issue = hides_callers and (expected_code, code) == (errno.EEXIST, errno.ESTALE)
+            assert code == expected_code or is_known_issue, description
             files = describe_files(local_root, ALL_NAMES)
             assert describe_files(mount, ALL_NAMES) == files, description
 
@@ -135,7 +138,7 @@ def test_random_calls_match_the_local_disk(start_cluster, work_directory, seed, 
 
 def test_random_calls_from_another_pid_namespace(start_cluster, work_directory):
     with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
-        compare_random_calls(work_directory, mounts[:1], seed=4, call_count=400)
+        compare_random_calls(work_directory, mounts[:1], seed=4, call_count=400, hides_callers=True)
 
 
 @pytest.mark.parametrize("file_type", [stat.S_IFREG, stat.S_IFDIR, stat.S_IFIFO])
@@ -183,7 +186,9 @@ def test_lookup_of_a_new_name_does_not_revalidate_a_cached_acl(start_cluster):
             assert os.access(mount / "file", os.R_OK)
         time.sleep(1)  # The attributes expire, so the change does not invalidate the cached ACL.
         set_acl(other_mount / "file", ALLOWS_SECOND)
-        time.sleep(1)  # The mount can get a lease again.
+        time.sleep(1)
+        # The mount gets a lease, for which the lookup would get a timeout. The kernel reads no attributes.
+        os.listxattr(f"/proc/self/fd/{descriptor}")
         with switch_user(FIRST):
             assert not os.access(mount / f"link-{index}", os.R_OK)
         os.close(descriptor)
