@@ -129,10 +129,6 @@ class Run final : public TestHooks {
                                  .trash_seconds = kMaxTrashSeconds,
                                  .keeps_replaced_files = random.DrawChance(0.7)};
     co_await administrator_.host.Sleep(random.DrawOneOf<Duration>({0ms, 0ms, 20ms, 200ms}));
-    co_await ChangeProject(changes);
-  }
-
-  Task<> ChangeProject(ProjectChanges changes) {
     while (!co_await SetProject(administrator_.GetSession(), kRootId, changes))
       co_await administrator_.host.Sleep(scenario_.cluster.timing.round_timeout);
   }
@@ -203,9 +199,6 @@ class Run final : public TestHooks {
     verdict = workload.GetAvailability();
     co_await moves.WaitForAll();
     co_await project.WaitForAll();
-    // A killed client can leave a file of a slow call unlabeled, which is a known issue.
-    if (options_.uses_project && scenario_.fault_level != FaultLevel::kNone)
-      co_await ChangeProject({.relabels = true});
     if (verdict) verdict = co_await online_check.Join();
     if (verdict) verdict = redundancy_;
     if (upgrade) co_await upgrade->WaitForFinalization();

@@ -1,7 +1,6 @@
 // A project that is created on a tree in use contains exactly the files of that tree.
 #include "base/task_group.h"
 #include "rpc/envelope.h"
-#include "unit/known_issues.h"
 #include "unit/projects_fixture.h"
 
 namespace mendfs::simulation_project_labels_test {
@@ -74,11 +73,11 @@ TEST_F(ProjectLabelsTest, SecondCommandFinishesOneThatCrashedAtAnyStep) {
   RunScenario(scenario());
 }
 
-TEST_F(ProjectLabelsTest, KnownIssueDirectoryOfAPausedAndKilledRenameLeavesANewProject) {
+TEST_F(ProjectLabelsTest, DirectoryOfAPausedAndKilledRenameLeavesANewProject) {
   bool has_read_directories = false;
   const auto scenario = [&]() -> Task<> {
     const FileId project_id = co_await AddDirectory("/show");
-    const FileId directory_id = co_await AddDirectory("/show/shot");
+    co_await AddDirectory("/show/shot");
     co_await AddFile("/show/shot/frame", "abc");
     Session& session = worker_.GetSession();
     session.reader.DisableLeases();
@@ -100,11 +99,7 @@ TEST_F(ProjectLabelsTest, KnownIssueDirectoryOfAPausedAndKilledRenameLeavesANewP
     ExpectSuccess(co_await call.Join());
     worker_.Restart(CrashType::kProcess);
     co_await Sleep(20s);
-    ExpectBrokenPromise(co_await GetUsage(project_id) == UsageCounts{},
-                        "the project counts a directory outside it");
-    ExpectSuccess(co_await SetProject(session_, directory_id, {}));
-    ExpectSuccess(co_await RemoveProject(session_, directory_id));
-    EXPECT_EQ(co_await GetSettledUsage(project_id), UsageCounts{});
+    EXPECT_EQ(co_await GetUsage(project_id), UsageCounts{});
   };
   RunScenario(scenario());
 }
@@ -270,6 +265,173 @@ TEST_P(LabelRuleTest, CountsAFileThatARenameHidesFromTheListing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutRule, LabelRuleTest, testing::Bool());
+
+enum class LateCall : uint8_t {
+  kCreate,
+  kMakeDirectory,
+  kLink,
+  kPublish,
+  kMoveFileIn,
+  kMoveFileOut,
+  kMoveTreeIn,
+  kMoveTreeOut,
+};
+
+// A call is paused while its directory becomes a project, and a fault follows its commit. The second
+// parameter disables the rule that the test is about.
+class LateLabelTest : public testing::TestWithParam<std::tuple<LateCall, bool>>, public ProjectRun {
+ protected:
+  static bool IsRuleDisabled() { return std::get<1>(GetParam()); }
+
+  // `cause_fault` gets the project. Each iteration pauses the call after its next requests, until it ends
+  // first.
+  void RunWithFault(SafetyRule rule, const std::function<Task<>(FileId)>& cause_fault) {
+    if (IsRuleDisabled()) hooks_.rule = rule;
+    const auto scenario = [&]() -> Task<> {
+      int miscount = 0;
+      size_t request_count = 0;
+      size_t pause_request_count = 1;
+      cluster_.fabric.observe_request = [&](const Buffer& /*message*/) { ++request_count; };
+      bool has_finished = false;
+      for (int index = 0; !has_finished && miscount == 0; ++index) {
+        worker_.Restart(CrashType::kProcess);
+        // A lease would make the first label wait for the frozen client.
+        worker_.GetSession().reader.DisableLeases();
+        const FileId project_id = co_await AddTree(fmt::format("/show{}", index));
+        outside_id_ = co_await AddTree(fmt::format("/outside{}", index));
+        const FileId file_id = ExpectValue(co_await StatPath(fmt::format("/outside{}/frame", index))).file_id;
+        ExpectValue(co_await Create(worker_.GetSession(), {}, {project_id, "first"}, {.mode = S_IFREG}));
+        co_await Sleep(2s);
+        TaskGroup call(client_.host);
+        bool is_paused = false;
+        const auto run_call = [&]() -> Task<Result<>> {
+          const Result<> result = co_await RunCall(project_id, outside_id_, file_id);
+          has_finished = !is_paused;
+          co_return result;
+        };
+        request_count = 0;
+        call.Spawn(run_call());
+        while (request_count < pause_request_count && !has_finished) co_await Sleep(10us);
+        pause_request_count = request_count + 1;
+        is_paused = true;
+        worker_.host.SetFrozen(true);
+        ExpectSuccess(co_await SetProject(session_, project_id, {}));
+        worker_.host.SetFrozen(false);
+        hooks_.branch_counts.clear();
+        const Result<> result = co_await call.Join();
+        if (!HasErrorCode(result, EXDEV)) ExpectSuccess(result);
+        if (result) co_await cause_fault(project_id);
+        co_await Sleep(20s);
+        miscount += co_await GetUsage(project_id) == co_await CountTree(project_id) ? 0 : 1;
+      }
+      cluster_.fabric.observe_request = nullptr;
+      EXPECT_EQ(miscount > 0, IsRuleDisabled());
+    };
+    RunScenario(scenario());
+  }
+
+  Task<FileId> AddTree(std::string path) {
+    const FileId directory_id = co_await AddDirectory(path);
+    co_await AddDirectory(path + "/shot");
+    for (const char* name : {"/frame", "/shot/frame"}) co_await AddFile(path + name, "abc");
+    co_return directory_id;
+  }
+
+  Task<Result<>> RunCall(FileId project_id, FileId outside_id, FileId file_id) {
+    Session& session = worker_.GetSession();
+    const Location inside{project_id, "late"};
+    const Location outside{outside_id, "late"};
+    const auto discard_value = [](const Attributes&) {};
+    switch (std::get<0>(GetParam())) {
+      case LateCall::kCreate:
+        co_return (co_await Create(session, {}, inside, {.mode = S_IFREG})).map(discard_value);
+      case LateCall::kMakeDirectory:
+        co_return (co_await Create(session, {}, inside, {.mode = S_IFDIR})).map(discard_value);
+      case LateCall::kLink:
+        co_return (co_await CreateHardLink(session, {}, file_id, inside)).map(discard_value);
+      case LateCall::kPublish:
+        co_return (co_await Publish(session, inside, "abc")).map(discard_value);
+      case LateCall::kMoveFileIn:
+        co_return co_await Rename(session, {}, {outside_id, "frame"}, inside, {});
+      case LateCall::kMoveFileOut:
+        co_return co_await Rename(session, {}, {project_id, "frame"}, outside, {});
+      case LateCall::kMoveTreeIn:
+        co_return co_await Rename(session, {}, {outside_id, "shot"}, inside, {});
+      case LateCall::kMoveTreeOut:
+        co_return co_await Rename(session, {}, {project_id, "shot"}, outside, {});
+    }
+    co_return MakeError(EINVAL);
+  }
+
+  // Returns before the file has its label, but after the top of a tree has. No label follows if the walk has
+  // met the name.
+  Task<> WaitForLabeling(Duration timeout, Duration poll_interval) {
+    for (Duration elapsed{}; elapsed < timeout && !hooks_.branch_counts.contains("late name is labeled");
+         elapsed += poll_interval)
+      co_await Sleep(poll_interval);
+    if (std::get<0>(GetParam()) >= LateCall::kMoveTreeIn) co_await Sleep(500ms);
+  }
+
+  FileId outside_id_ = 0;  // Of the current iteration.
+};
+
+TEST_P(LateLabelTest, ServersTakeOverFromAClientThatDiesDuringItsCheck) {
+  RunWithFault(SafetyRule::kLabelCheckPrecedesSettling, [&](FileId /*project_id*/) -> Task<> {
+    co_await WaitForLabeling(100ms, 10us);
+    worker_.Restart(CrashType::kProcess);
+  });
+}
+
+TEST_P(LateLabelTest, ServersRepeatACheckThatTheirCrashInterrupts) {
+  RunWithFault(SafetyRule::kLabelCheckPrecedesSettling, [&](FileId /*project_id*/) -> Task<> {
+    worker_.Restart(CrashType::kProcess);
+    co_await WaitForLabeling(5s, 50us);
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kProcess);
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+  });
+}
+
+std::string FormatLateCall(const testing::TestParamInfo<LateLabelTest::ParamType>& info) {
+  static constexpr std::array kNames = {"Create",     "MakeDirectory", "Link",       "Publish",
+                                        "MoveFileIn", "MoveFileOut",   "MoveTreeIn", "MoveTreeOut"};
+  const auto [call, is_rule_disabled] = info.param;
+  return fmt::format("{}{}", kNames.at(static_cast<size_t>(call)), is_rule_disabled ? "WithoutRule" : "");
+}
+
+INSTANTIATE_TEST_SUITE_P(EachCall, LateLabelTest,
+                         testing::Combine(testing::Values(LateCall::kCreate, LateCall::kMakeDirectory,
+                                                          LateCall::kLink, LateCall::kPublish,
+                                                          LateCall::kMoveFileIn, LateCall::kMoveFileOut,
+                                                          LateCall::kMoveTreeIn, LateCall::kMoveTreeOut),
+                                          testing::Bool()),
+                         FormatLateCall);
+
+// Another client renames the late name before a server has checked it.
+class RenamedLateNameTest : public LateLabelTest {
+ protected:
+  Task<> KillWorkerAndRename(FileId directory_id) {
+    worker_.Restart(CrashType::kProcess);
+    ExpectSuccess(co_await Rename(session_, {}, {directory_id, "late"}, {directory_id, "renamed"}, {}));
+  }
+};
+
+TEST_P(RenamedLateNameTest, GetsTheLabelOfItsDirectory) {
+  if (std::get<0>(GetParam()) == LateCall::kMoveFileOut) {
+    RunWithFault(SafetyRule::kRenameLabelsFile,
+                 [&](FileId /*project_id*/) { return KillWorkerAndRename(outside_id_); });
+  } else {
+    RunWithFault(SafetyRule::kLabelCheckPrecedesSettling,
+                 [&](FileId project_id) { return KillWorkerAndRename(project_id); });
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EachCall, RenamedLateNameTest,
+                         testing::Values(std::tuple{LateCall::kMakeDirectory, false},
+                                         std::tuple{LateCall::kMakeDirectory, true},
+                                         std::tuple{LateCall::kMoveFileOut, false},
+                                         std::tuple{LateCall::kMoveFileOut, true},
+                                         std::tuple{LateCall::kMoveTreeIn, false}),
+                         FormatLateCall);
 
 }  // namespace
 }  // namespace mendfs::simulation_project_labels_test

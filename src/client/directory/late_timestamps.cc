@@ -5,7 +5,6 @@
 #include "base/test_hooks.h"
 #include "client/change_times.h"
 #include "client/directory/read_shards.h"
-#include "client/projects/membership.h"
 #include "client/transaction/settle.h"
 
 namespace mendfs {
@@ -99,8 +98,7 @@ Task<Result<>> SettleAbandonedKey(Session& session, Key key) {
         CO_RETURN_IF_ERROR(co_await RestampAbandonedSource(session, source_key, receipt));
     }
   }
-  CO_RETURN_IF_ERROR(co_await SettleValue(session, key, snapshot->value));
-  co_return co_await CheckLabelOfAbandonedName(session, key, entry);
+  co_return co_await SettleValue(session, key, snapshot->value);
 }
 
 }  // namespace mendfs

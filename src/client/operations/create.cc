@@ -3,7 +3,7 @@
 
 #include "client/operations.h"
 #include "client/permissions.h"
-#include "client/projects/membership.h"
+#include "client/projects/late_labels.h"
 #include "client/projects/quota.h"
 #include "client/transaction/entries.h"
 #include "client/transaction/entry_update.h"
@@ -77,10 +77,12 @@ struct CreateRequest {
   const Inode& directory;
   std::optional<Link>* existing_link;
   std::shared_ptr<void>* keep_open;
+  TimePoint start_time;
 };
 
 Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file_id) {
-  const auto& [session, credentials, location, file, key, directory, existing_link, keep_open] = request;
+  const auto& [session, credentials, location, file, key, directory, existing_link, keep_open, start_time] =
+      request;
   CO_RETURN_IF_ERROR(CheckNewMode(credentials, directory, file.mode));
   if (S_ISDIR(file.mode)) {
     // A directory that cannot be materialized is refused before it commits.
@@ -129,6 +131,8 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
         if (keep_open != nullptr) *keep_open = session.KeepOpen(file_id, ReportMode::kUnretained);
         return {};
       }));
+  const LabeledDirectory parent{location.directory_id, directory.project_id};
+  if (!credentials.may_use_registry) CheckLabelIfSlow(session, key, {start_time, parent, parent});
   const Attributes attributes = MakeAttributes(file_id, creation.inode);
   session.local_creations.emplace(file_id, LocalCreation{key, std::move(creation)});
   session.recent_names.Add(key, {link, std::move(intent)});
@@ -151,16 +155,11 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
     co_await session.cluster.GetMapRefresher().FetchNow();
   if (directory->project_id != 0)
     CO_RETURN_IF_ERROR(co_await ChargeNewFile(session, key, *directory, existing_link));
-  const CreateRequest request{session, credentials, location,      file,
-                              key,     *directory,  existing_link, keep_open};
-  const Result<Attributes> attributes = co_await session.file_ids.PlaceFile(
+  const CreateRequest request{session,    credentials,   location,  file,      key,
+                              *directory, existing_link, keep_open, start_time};
+  co_return co_await session.file_ids.PlaceFile(
       GetSlot(key), ChooseShardCount(session, location.directory_id, file),
       [&](FileId file_id) { return AttemptCreate(request, file_id); });
-  if (attributes && !credentials.may_use_registry) {
-    const LabeledDirectory parent{location.directory_id, directory->project_id};
-    CheckLabelIfSlow(session, start_time, parent, parent, {attributes->file_id, {}, file.mode & S_IFMT});
-  }
-  co_return attributes;
 }
 
 }  // namespace mendfs

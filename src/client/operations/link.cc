@@ -58,6 +58,9 @@ Task<Result<>> LinkFile(Session& session, const Credentials& credentials, const 
                         std::optional<Link> announced_link) {
   const auto turn =
       co_await session.commit_order.WaitForTurn(credentials, *request.directory, request.entry_key);
+  const LabeledDirectory parent{GetFileId(request.entry_key), request.directory->project_id};
+  std::optional<LabelReads> label_reads;
+  if (request.removal.empty()) label_reads = {request.read_time, parent, parent};
   bool is_retry = false;
   co_return co_await RetryWhile(session.cluster, ECANCELED, [&]() -> Task<Result<>> {
     session.proposer.StartPrepare(request.entry_key);
@@ -76,7 +79,8 @@ Task<Result<>> LinkFile(Session& session, const Credentials& credentials, const 
                                     .directory = request.directory,
                                     .link = link,
                                     .mode = request.mode,
-                                    .receipt = std::move(receipt)});
+                                    .receipt = std::move(receipt),
+                                    .label_reads = label_reads});
   });
 }
 
@@ -93,6 +97,7 @@ Task<Result<Attributes>> CreateHardLink(Session& session, const Credentials& cre
   LinkRequest request{.file_id = file_id,
                       .entry_key = MakeEntryKey(location.directory_id, location.name),
                       .directory = directory,
+                      .read_time = start_time,
                       .refused_project_id = &file_project_id};
   CO_RETURN_IF_ERROR(co_await session.cluster.WaitForQuorum(request.entry_key));
   const LabeledDirectory parent{location.directory_id, directory->project_id};
@@ -103,7 +108,6 @@ Task<Result<Attributes>> CreateHardLink(Session& session, const Credentials& cre
     result = co_await LinkFile(session, credentials, request);
   }
   CO_RETURN_IF_ERROR(result);
-  CheckLabelIfSlow(session, start_time, parent, parent, {file_id, {}, attributes.mode & S_IFMT});
   // The link has committed, so a failure to read the new attributes must not fail the call.
   co_return (co_await GetAttributes(session, file_id)).value_or(attributes);
 }

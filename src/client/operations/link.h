@@ -12,6 +12,7 @@ struct LinkRequest {
   FileId file_id = 0;
   Key entry_key;
   InodePointer directory;
+  TimePoint read_time;  // Precedes the read of `directory`. Unused for a link in the trash.
   RenameMode mode = RenameMode::kNoReplace;
   bool is_first_link = false;  // The file is an orphan that has never had a name.
   bool is_restore = false;     // The file may have links only in the trash.

@@ -6,7 +6,6 @@
 #include "client/operations.h"
 #include "client/operations/link.h"
 #include "client/permissions.h"
-#include "client/projects/membership.h"
 #include "client/projects/quota.h"
 #include "rpc/retry.h"
 
@@ -96,6 +95,7 @@ Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileI
 
 Task<Result<>> OpenDestination(Session& session, const Credentials& credentials, const Location& location,
                                LinkRequest& request) {
+  request.read_time = session.scheduler.GetTime();
   CO_ASSIGN_OR_RETURN(request.directory, co_await OpenParent(session, credentials, location));
   CO_RETURN_IF_ERROR(CheckPermission(credentials, *request.directory, kDirectoryChangeMask));
   if (IsDotName(location.name)) co_return MakeError(EISDIR);
@@ -165,13 +165,10 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
   Result<Location> final_location = location;
   if (resolve_again) final_location = MarkNotApplied(co_await resolve_again());
   CO_RETURN_IF_ERROR(final_location);
-  const TimePoint read_time = session.scheduler.GetTime();
   CO_RETURN_IF_ERROR(
       MarkNotApplied(co_await OpenDestination(session, credentials, *final_location, request)));
-  const LabeledDirectory parent{final_location->directory_id, request.directory->project_id};
-  if (request.entry_key != announced_key || parent.project_id != project_id) link.reset();
+  if (request.entry_key != announced_key || request.directory->project_id != project_id) link.reset();
   CO_RETURN_IF_ERROR(co_await LinkFile(session, credentials, request, link));
-  CheckLabelIfSlow(session, read_time, parent, parent, {request.file_id, {}, S_IFREG});
   attributes.link_count = 1;
   co_return attributes;
 }

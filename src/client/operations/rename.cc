@@ -3,7 +3,7 @@
 #include "client/health/pending_repair.h"
 #include "client/operations.h"
 #include "client/permissions.h"
-#include "client/projects/membership.h"
+#include "client/projects/late_labels.h"
 #include "client/transaction/ancestors.h"
 #include "client/transaction/commit.h"
 #include "client/transaction/entries.h"
@@ -38,6 +38,7 @@ struct RenameRequest {
   AncestorCheck ancestors;
   TimePoint start_time;
   bool is_retry = false;
+  bool has_settled_creation = false;
   std::unique_ptr<FifoLock> queue_lock;
 
   LabeledDirectory GetSource() const { return {GetFileId(source_key), source_directory->project_id}; }
@@ -129,6 +130,18 @@ Task<Result<>> PrepareCommit(RenameRequest& request, const Intent& intent, const
   co_return {};
 }
 
+// The intent of a rename drops the creation, which must stay until the label of its file has been checked.
+bool MayHaveLateLabel(const RenameRequest& request, const Entry& entry) {
+  if (!entry.creation || !IsEnabled(SafetyRule::kLabelCheckPrecedesSettling)) return false;
+  Session& session = request.session;
+  if (session.local_creations.contains(entry.link->file_id) &&
+      !IsLabelCheckRunning(session, request.source_key))
+    return false;
+  return !request.has_settled_creation &&
+         (entry.creation->inode.project_id != request.GetSource().project_id ||
+          IsSlowCall(session, request.start_time));
+}
+
 // The source's link, held in place by a chosen intent.
 struct HeldLink {
   Link link;
@@ -138,7 +151,8 @@ struct HeldLink {
 
 Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
   Session& session = request.session;
-  if (session.recent_names.PredictsRename(request.source_key, request.destination_key)) {
+  if (session.recent_names.PredictsRename(request.source_key, request.destination_key) &&
+      !IsLabelCheckRunning(session, request.source_key)) {
     const FileId file_id = session.recent_names.Find(request.source_key)->link.file_id;
     CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
     const auto prediction = session.recent_names.TakePrediction(request.source_key, request.destination_key);
@@ -154,11 +168,14 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
     if (!displaced) intent_need = SpaceNeed::kInPlaceChange;
   }
   HeldLink held{.intent = {.commit_key = request.destination_key}};
+  bool has_late_label = false;
   const auto add_intent = [&](Proposal& proposal, const Entry& entry) -> Result<> {
     if (!entry.link) return MakeError(ENOENT);
     // An rmdir of the directory could not fence an intent whose commit key is inside it.
     if (entry.link->file_id == GetFileId(request.destination_key)) return MakeError(EINVAL);
     RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, kDirectoryChangeMask));
+    has_late_label = MayHaveLateLabel(request, entry);
+    if (has_late_label) return MakeError(ECANCELED);
     if (request.IsMove(*entry.link) && !request.queue_lock) return MakeError(kNeedsQueueLock);
     if (intent_need != SpaceNeed::kNone) RETURN_IF_ERROR(proposal.RequireSpace(intent_need));
     held.link = *entry.link;
@@ -173,6 +190,10 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
   if (HasErrorCode(result, kNeedsQueueLock)) {
     request.queue_lock = co_await WaitInOperationQueue(session, MakeMoveLockKey());
     result = co_await UpdateEntry(session, request.source_key, options, add_intent);
+  }
+  if (has_late_label && HasErrorCode(result, ECANCELED)) {
+    request.has_settled_creation = true;
+    CO_RETURN_IF_ERROR(MarkNotApplied(co_await SettleKey(session, request.source_key)));
   }
   CO_RETURN_IF_ERROR(MarkNotApplied(result));
   co_return held;
@@ -202,14 +223,13 @@ Task<Result<>> AttemptRename(RenameRequest& request) {
       .mode = request.mode,
       .space_need = request.GetSpaceNeed(),
       .is_directory = link.IsDirectory(),
-      .receipt = {.id = intent.id, .intent_keys = {request.source_key}, .renamed_file_id = renamed_file_id}};
+      .receipt = {.id = intent.id, .intent_keys = {request.source_key}, .renamed_file_id = renamed_file_id},
+      .label_reads = LabelReads{request.start_time, request.GetSource(), request.GetDestination()}};
   if (const Result<> result = co_await PrepareCommit(request, intent, link, change); !result) {
     co_await WithdrawIntents(session, change.receipt.intent_keys, intent.id);
     co_return result;
   }
-  CO_RETURN_IF_ERROR(co_await CommitEntry(session, request.credentials, std::move(change)));
-  CheckLabelIfSlow(session, request.start_time, request.GetSource(), request.GetDestination(), link);
-  co_return {};
+  co_return co_await CommitEntry(session, request.credentials, std::move(change));
 }
 
 }  // namespace

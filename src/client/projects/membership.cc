@@ -1,40 +1,9 @@
 #include "client/projects/membership.h"
 
-#include "base/test_hooks.h"
-#include "client/projects/labeling.h"
 #include "client/projects/settings.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
-namespace {
-
-Task<Result<>> LabelLikeDirectory(Session& session, FileId directory_id, Link link) {
-  CO_ASSIGN_OR_RETURN(const FileId project_id, co_await FindEnclosingProject(session, directory_id));
-  co_return co_await (link.IsDirectory() ? LabelTree(session, link.file_id, project_id)
-                                         : LabelFile(session, link.file_id, project_id));
-}
-
-Task<> LabelAfterSlowCall(Session& session, LabeledDirectory source, LabeledDirectory destination,
-                          Link link) {
-  const auto attempt = [&]() -> Task<Result<>> {
-    bool has_changed = false;
-    for (const LabeledDirectory& directory : {source, destination}) {
-      CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session, directory.directory_id));
-      has_changed |= inode->project_id != directory.project_id;
-      if (source.directory_id == destination.directory_id) break;
-    }
-    if (!has_changed) co_return {};
-    CountBranch("slow call labels its file");
-    co_return co_await LabelLikeDirectory(session, destination.directory_id, link);
-  };
-  while (true) {
-    const Result<> result = co_await attempt();
-    if (result || HasErrorCode(result, ESTALE)) co_return;
-    co_await session.scheduler.Sleep(session.cluster.timing.operation_timeout);
-  }
-}
-
-}  // namespace
 
 Task<Result<FileId>> FindEnclosingProject(Session& session, FileId directory_id) {
   for (absl::flat_hash_set<FileId> visited_ids; visited_ids.insert(directory_id).second;) {
@@ -88,39 +57,6 @@ Task<Result<>> CheckLinkWithinProject(Session& session, FileId file_id, FileId f
   // No file is outside a project at the root.
   if (file->project_id == project_id || (file->project_id == 0 && project_id == kRootId)) co_return {};
   co_return MakeError(EXDEV, "the new name is in another project than the file");
-}
-
-void CheckLabelIfSlow(Session& session, TimePoint start_time, LabeledDirectory source,
-                      LabeledDirectory destination, const Link& link) {
-  if (session.scheduler.GetTime() - start_time < GetProjectDelay(session.cluster.timing) ||
-      !IsEnabled(SafetyRule::kSlowCallChecksProject))
-    return;
-  // The task is no part of the call, whose timeouts and interrupts would apply to it.
-  const TraceId trace_id = session.scheduler.GetTraceId();
-  session.scheduler.SetTraceId(kNoTrace);
-  session.background_tasks.Spawn(LabelAfterSlowCall(session, source, destination, link));
-  session.scheduler.SetTraceId(trace_id);
-}
-
-Task<Result<>> CheckLabelOfAbandonedName(Session& session, Key entry_key, Entry entry) {
-  if (!entry.link || (!entry.creation && entry.receipts.empty()) ||
-      !IsEnabled(SafetyRule::kSlowCallChecksProject))
-    co_return {};
-  const FileId directory_id = GetFileId(entry_key);
-  CO_ASSIGN_OR_RETURN(
-      const SnapshotPointer parent,
-      co_await session.reader.Read(MakeInodeKey(directory_id), {.is_cacheable = true, .is_optional = true}));
-  const Inode* directory = parent->value.FindInode();
-  if (directory == nullptr || directory->project_id == 0) co_return {};
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer file,
-                      co_await session.reader.Read(MakeInodeKey(entry.link->file_id)));
-  const Inode* inode = file->value.FindInode();
-  if (inode == nullptr || inode->project_id == directory->project_id ||
-      IsProjectRoot(entry.link->file_id, *inode) ||
-      (directory_id == kRootId && GetName(entry_key) == kRegistryName))
-    co_return {};
-  CountBranch("server labels the file of an abandoned change");
-  co_return co_await LabelLikeDirectory(session, directory_id, *entry.link);
 }
 
 }  // namespace mendfs

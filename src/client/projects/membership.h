@@ -28,12 +28,4 @@ Task<Result<FileId>> CheckRenameWithinProject(Session& session, LabeledDirectory
 Task<Result<>> CheckLinkWithinProject(Session& session, FileId file_id, FileId file_project_id,
                                       LabeledDirectory directory);
 
-// Follows the commit of a name for `link`, by a call that has read both directories after `start_time`. The
-// walk of a new project may have missed a slow call, whose file is therefore labeled in the background.
-void CheckLabelIfSlow(Session& session, TimePoint start_time, LabeledDirectory source,
-                      LabeledDirectory destination, const Link& link);
-
-// The same for a name whose client has not settled its change. Does nothing outside projects.
-Task<Result<>> CheckLabelOfAbandonedName(Session& session, Key entry_key, Entry entry);
-
 }  // namespace mendfs

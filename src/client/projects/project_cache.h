@@ -2,6 +2,7 @@
 // which every path walk into the project reads anyway.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
@@ -40,6 +41,8 @@ class ProjectCache {
   absl::node_hash_map<FileId, CachedProject> projects;
   // By entry key and link id: links that are in the trash, and whose removal is about to be repeated.
   absl::flat_hash_set<std::string> kept_links;
+  // By entry key: the running checks of late_labels.h.
+  absl::flat_hash_map<Key, int> label_check_counts;
 };
 
 // `root` is null if the directory has been deleted. `read_time` precedes the read.

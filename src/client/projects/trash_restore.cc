@@ -166,10 +166,12 @@ class TrashRestorer {
       if (IsRemovalRestricted(credentials_, former_parent) && owner_id != credentials_.user_id)
         co_return MakeError(EPERM, "it belongs to user {}, and its directory is sticky", owner_id);
     }
+    const TimePoint read_time = session_.scheduler.GetTime();
     CO_ASSIGN_OR_RETURN(const InodePointer parent, co_await OpenParent(session_, credentials_, step.target));
     CO_RETURN_IF_ERROR(CheckPermission(credentials_, *parent, kDirectoryChangeMask));
     if (IsDotName(step.target.name)) co_return MakeError(EEXIST);
-    co_return co_await (step.directory_id != 0 ? RestoreDirectory(step) : RestoreFile(step, parent));
+    co_return co_await (step.directory_id != 0 ? RestoreDirectory(step)
+                                               : RestoreFile(step, parent, read_time));
   }
 
   Task<Result<>> RestoreDirectory(const Step& step) {
@@ -201,13 +203,14 @@ class TrashRestorer {
                                   directory->project_settings.empty() ? changes : ProjectChanges{});
   }
 
-  Task<Result<>> RestoreFile(const Step& step, InodePointer parent) {
+  Task<Result<>> RestoreFile(const Step& step, InodePointer parent, TimePoint read_time) {
     const TrashItem& item = GetItem(*step.match);
     Result<> result =
         co_await ChargeQuota(session_, {parent->project_id, step.match->size, /*file_count=*/1});
     const LinkRequest request{.file_id = item.file_id,
                               .entry_key = MakeEntryKey(step.target.directory_id, step.target.name),
                               .directory = std::move(parent),
+                              .read_time = read_time,
                               .is_restore = true};
     const Credentials root;
     if (result) result = co_await LinkFile(session_, root, request);

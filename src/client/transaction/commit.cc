@@ -40,13 +40,16 @@ class Commit {
       co_await WithdrawIntents(session_, closed_guard_keys_, receipt.id);
       co_return result.error().code == kIsSameFile ? Result<>() : result;
     }
+    if (change_.label_reads) CheckLabelIfSlow(session_, change_.key, *change_.label_reads);
     for (const Key& key : receipt.intent_keys) {
       if (GetKind(key) == KeyKind::kEntry && StampsSource(key, change_.key))
         CO_RETURN_IF_ERROR(co_await RecordSourceRemoval(session_, key, change_.key, receipt));
     }
     if (change_.is_directory) {
       // The parent id of a directory follows before the call returns. Servers cover a failure.
-      const Result<> settled = co_await SettleReceipts(session_, change_.key, {&receipt, 1});
+      Result<> settled = co_await ApplyReceipts(session_, change_.key, {&receipt, 1});
+      if (settled && !IsLabelCheckRunning(session_, change_.key))
+        settled = co_await DropReceipts(session_, change_.key, {&receipt, 1});
       if (!settled && receipt.move_sequence != 0) {
         co_return MakeError(EIO, "the directory has moved, and its '..' may not have: {}",
                             settled.error().message);

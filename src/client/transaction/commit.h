@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "client/projects/late_labels.h"
 #include "client/transaction/entries.h"
 
 namespace mendfs {
@@ -20,7 +21,8 @@ struct EntryChange {
   bool settles_link_count = false;
   // Reported instead of committing, once it is certain that the caller's intents still stood.
   int error_code = 0;
-  Receipt receipt;  // The id, and the caller's part of the remaining work.
+  Receipt receipt;                        // The id, and the caller's part of the remaining work.
+  std::optional<LabelReads> label_reads;  // If the file of `link` belongs to the project of `directory`.
 };
 
 // Commits the change and arranges its settling. If it certainly did not commit, withdraws the intents of the

@@ -137,8 +137,8 @@ class EntryUpdate {
     if (entry.receipts.size() < receipt_limit_) co_return {};
     receipt_limit_ = kMaxReceiptCount;
     if (entry.receipts.size() >= kMaxReceiptCount)
-      co_return MarkNotApplied(co_await SettleReceipts(session_, key_, entry.receipts));
-    co_await SettleReachableReceipts(session_, key_, entry.receipts);
+      co_return MarkNotApplied(co_await SettleReceipts(session_, key_, entry, entry.receipts));
+    co_await SettleReachableReceipts(session_, key_, entry);
     co_return {};
   }
 

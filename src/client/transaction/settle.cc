@@ -9,6 +9,7 @@
 #include "base/test_hooks.h"
 #include "client/change_times.h"
 #include "client/health/pending_repair.h"
+#include "client/projects/late_labels.h"
 #include "client/transaction/materialize.h"
 #include "client/transaction/move_lock.h"
 #include "rpc/retry.h"
@@ -51,10 +52,11 @@ Task<Result<>> DeleteGuard(Session& session, Key key) {
   });
 }
 
-Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Receipt& receipt) {
+Task<Result<>> ApplyReceipt(Session& session, const Key& commit_key, const Receipt& receipt,
+                            bool* has_other_label = nullptr) {
   // The new parent must be in place before the move lock, one of the intent keys, is released.
   if (receipt.renamed_file_id != 0)
-    CO_RETURN_IF_ERROR(co_await UpdateRenamedFile(session, receipt, GetFileId(commit_key)));
+    CO_RETURN_IF_ERROR(co_await UpdateRenamedFile(session, receipt, GetFileId(commit_key), has_other_label));
   TaskGroup steps(session.scheduler);
   for (const Key& key : receipt.intent_keys) steps.Spawn(ClearIntent(session, key, receipt.id, &receipt));
   if (const std::optional<Link>& link = receipt.displaced_link) {
@@ -74,6 +76,13 @@ bool CanApplyReceipt(Session& session, const Receipt& receipt) {
          std::ranges::all_of(receipt.intent_keys, has_quorum) &&
          (!link || has_quorum(MakeInodeKey(link->file_id))) &&
          (!link || !link->IsDirectory() || std::ranges::all_of(MakeGuardKeys(link->file_id), has_quorum));
+}
+
+bool CanCheckLabel(Session& session, const Key& entry_key, const Entry& entry) {
+  const auto has_quorum = [&](FileId file_id) {
+    return session.cluster.GetSetOfKey(MakeInodeKey(file_id)).HasQuorum();
+  };
+  return has_quorum(GetFileId(entry_key)) && (!entry.link || has_quorum(entry.link->file_id));
 }
 
 // Runs `task` in the background, and waits for it while `is_reachable` holds. Returns true if it has
@@ -101,6 +110,24 @@ Task<Result<>> ResolveGuardIntent(Session& session, const Key& guard_key, const 
       MakeError(EROFS, "the intent on the {} was not decided within the timeout", FormatKey(guard_key)));
 }
 
+// A file with several names may have the label of another one.
+bool HasOtherLabel(const Inode& inode, const Receipt& receipt) {
+  return inode.project_id != receipt.project_id && !S_ISDIR(inode.mode) &&
+         (receipt.project_id != 0 || inode.CountNames() == 1) &&
+         std::ranges::any_of(receipt.intent_keys,
+                             [](const Key& key) { return GetKind(key) == KeyKind::kEntry; }) &&
+         IsEnabled(SafetyRule::kRenameLabelsFile);
+}
+
+Task<Result<>> SettleCreation(Session& session, const Key& entry_key, const Entry& entry) {
+  const FileId file_id = entry.link->file_id;
+  CO_RETURN_IF_ERROR(co_await Materialize(session, entry_key, file_id, *entry.creation));
+  if (!IsEnabled(SafetyRule::kLabelCheckPrecedesSettling))
+    CO_RETURN_IF_ERROR(co_await DropCreation(session, entry_key, file_id));
+  CO_RETURN_IF_ERROR(co_await CheckLabelOfCreation(session, entry_key, entry));
+  co_return co_await DropCreation(session, entry_key, file_id);
+}
+
 }  // namespace
 
 void EraseLink(Session& session, Proposal& proposal, const Link& link, const Receipt& receipt) {
@@ -124,11 +151,13 @@ Task<Result<>> RemoveLink(Session& session, Key commit_key, Receipt receipt) {
   });
 }
 
-Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id) {
+Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id,
+                                 bool* has_other_label) {
   co_return co_await session.proposer.Update(
       MakeInodeKey(receipt.renamed_file_id), [&](Proposal& proposal) -> Result<> {
         const Inode* inode = proposal.GetValue().FindInode();
         if (inode == nullptr) return {};
+        if (has_other_label != nullptr) *has_other_label |= HasOtherLabel(*inode, receipt);
         if (receipt.id.clock > inode->change_clock || receipt.time > inode->change_time)
           AdvanceChangeTime(session, proposal.Modify().GetOrCreate<Inode>(), receipt);
         if (receipt.project_id != 0 && receipt.project_id != inode->project_id &&
@@ -195,28 +224,40 @@ Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId 
   co_await steps.WaitForAll();
 }
 
-Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
+Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, const Entry& entry,
+                              std::span<const Receipt> receipts) {
   CO_RETURN_IF_ERROR(co_await ApplyReceipts(session, commit_key, receipts));
+  if (!IsEnabled(SafetyRule::kLabelCheckPrecedesSettling))
+    CO_RETURN_IF_ERROR(co_await DropReceipts(session, commit_key, receipts));
+  for (const Receipt& receipt : receipts) {
+    if (NeedsLabelCheck(entry, receipt))
+      CO_RETURN_IF_ERROR(co_await CheckLabelOfReceipt(session, commit_key, entry, receipt));
+  }
   co_return co_await DropReceipts(session, commit_key, receipts);
 }
 
-Task<> SettleReachableReceipts(Session& session, Key commit_key, std::vector<Receipt> receipts) {
+Task<> SettleReachableReceipts(Session& session, Key commit_key, const Entry& entry) {
   const auto settle = [](Session& session, Key key, std::vector<Receipt> settled) -> Task<Result<>> {
-    co_return co_await SettleReceipts(session, key, settled);
+    CO_RETURN_IF_ERROR(co_await ApplyReceipts(session, key, settled));
+    co_return co_await DropReceipts(session, key, settled);
   };
   const auto is_blocked = [&](const Receipt& receipt) { return !CanApplyReceipt(session, receipt); };
-  std::erase_if(receipts, is_blocked);
+  std::vector<Receipt> receipts = entry.receipts;
+  std::erase_if(receipts, [&](const Receipt& receipt) {
+    return is_blocked(receipt) || NeedsLabelCheck(entry, receipt);
+  });
   if (receipts.empty()) co_return;
   co_await WaitWhileReachable(session, settle(session, std::move(commit_key), receipts),
                               [&] { return std::ranges::none_of(receipts, is_blocked); });
 }
 
-Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts) {
+Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts,
+                             bool* has_other_label) {
   TaskGroup steps(session.scheduler);
   for (const Receipt& receipt : receipts) {
     co_await steps.WaitUntilBelow(kMaxReceiptCount);
     if (steps.HasFailed()) break;
-    steps.Spawn(ApplyReceipt(session, commit_key, receipt));
+    steps.Spawn(ApplyReceipt(session, commit_key, receipt, has_other_label));
   }
   co_return co_await steps.Join();
 }
@@ -234,9 +275,7 @@ Task<Result<>> DropReceipts(Session& session, const Key& commit_key, std::span<c
   });
 }
 
-Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId file_id,
-                              const Creation& creation) {
-  CO_RETURN_IF_ERROR(co_await Materialize(session, entry_key, file_id, creation));
+Task<Result<>> DropCreation(Session& session, const Key& entry_key, FileId file_id) {
   co_return co_await session.proposer.Update(entry_key, [&](Proposal& proposal) -> Result<> {
     const Entry& entry = proposal.GetValue().GetEntry();
     if (!entry.creation || !entry.link || entry.link->file_id != file_id) return {};
@@ -252,13 +291,15 @@ Task<Result<>> SettleValue(Session& session, const Key& key, const Value& value)
   const Entry& entry = value.GetEntry();
   // A receipt that needs a set without a quorum must not keep the others on the entry.
   std::array<std::vector<Receipt>, 2> receipt_groups;
-  for (const Receipt& receipt : entry.receipts)
-    receipt_groups[CanApplyReceipt(session, receipt) ? 0 : 1].push_back(receipt);
+  for (const Receipt& receipt : entry.receipts) {
+    const bool is_reachable = CanApplyReceipt(session, receipt) &&
+                              (!NeedsLabelCheck(entry, receipt) || CanCheckLabel(session, key, entry));
+    receipt_groups[is_reachable ? 0 : 1].push_back(receipt);
+  }
   TaskGroup steps(session.scheduler);
-  if (entry.creation && entry.link)
-    steps.Spawn(FinishCreation(session, key, entry.link->file_id, *entry.creation));
+  if (entry.creation && entry.link) steps.Spawn(SettleCreation(session, key, entry));
   for (const std::vector<Receipt>& receipts : receipt_groups) {
-    if (!receipts.empty()) steps.Spawn(SettleReceipts(session, key, receipts));
+    if (!receipts.empty()) steps.Spawn(SettleReceipts(session, key, entry, receipts));
   }
   if (value.intent) steps.Spawn(ResolveIntent(session, key, *value.intent, FencePolicy::kIgnoreOwner));
   co_return MarkNotApplied(co_await steps.Join());

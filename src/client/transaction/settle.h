@@ -16,8 +16,10 @@ void EraseLink(Session& session, Proposal& proposal, const Link& link, const Rec
 // The same for receipt.displaced_link, as an update of its inode.
 Task<Result<>> RemoveLink(Session& session, Key commit_key, Receipt receipt);
 
-// Advances the change time of receipt.renamed_file_id, and gives a moved directory `parent_id`.
-Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id);
+// Advances the change time of receipt.renamed_file_id, and gives a moved directory `parent_id`. Sets
+// `has_other_label` if a renamed file that is no directory has not had the label of its destination.
+Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileId parent_id,
+                                 bool* has_other_label = nullptr);
 
 // Removes the intent of the key's value. REQUIRES: DecideIntent has returned `receipt`, or none if it is
 // null.
@@ -33,17 +35,19 @@ Task<Result<>> PlaceIntent(Session& session, const Key& key, const Intent& inten
 // Removes the caller's own intents. REQUIRES: no commit of `id` can take effect. Errors are left to servers.
 Task<> WithdrawIntents(Session& session, std::span<const Key> keys, OperationId id);
 
-// Does what the receipts list, and then drops them from the entry.
-Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts);
-// Its two halves. The second requires that the first has succeeded.
-Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts);
+// Does what `receipts` of `entry` list, checks the labels of their files, and then drops them from the entry.
+Task<Result<>> SettleReceipts(Session& session, const Key& commit_key, const Entry& entry,
+                              std::span<const Receipt> receipts);
+// Its first and last step. The last requires that the first has succeeded. See also NeedsLabelCheck.
+Task<Result<>> ApplyReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts,
+                             bool* has_other_label = nullptr);
 Task<Result<>> DropReceipts(Session& session, const Key& commit_key, std::span<const Receipt> receipts);
-// Leaves errors to servers, and returns early if it finds that a receipt needs a set without a quorum.
-Task<> SettleReachableReceipts(Session& session, Key commit_key, std::vector<Receipt> receipts);
+// Leaves errors and label checks to others, and returns early if it finds that a receipt needs a set without
+// a quorum.
+Task<> SettleReachableReceipts(Session& session, Key commit_key, const Entry& entry);
 
-// Materializes the file, and then drops the creation from the entry.
-Task<Result<>> FinishCreation(Session& session, const Key& entry_key, FileId file_id,
-                              const Creation& creation);
+// REQUIRES: the file is materialized, and its label needs no further check.
+Task<Result<>> DropCreation(Session& session, const Key& entry_key, FileId file_id);
 
 // Settles whatever `value`, a chosen value of `key`, leaves unfinished, except an orphan.
 Task<Result<>> SettleValue(Session& session, const Key& key, const Value& value);

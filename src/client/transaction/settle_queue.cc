@@ -1,6 +1,8 @@
 #include "client/transaction/settle_queue.h"
 
+#include "client/projects/late_labels.h"
 #include "client/session.h"
+#include "client/transaction/materialize.h"
 #include "client/transaction/settle.h"
 
 namespace mendfs {
@@ -100,11 +102,15 @@ Task<> SettleQueue::SettleDueCreations(DueCreations& due) {
 }
 
 Task<> SettleQueue::SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> receipts) {
-  const Result<> applied = co_await ApplyReceipts(session_, commit_key, receipts);
+  bool has_other_label = false;
+  const Result<> applied = co_await ApplyReceipts(session_, commit_key, receipts, &has_other_label);
   // The files need not wait for the commit key, which may be contended.
   for (const Receipt& receipt : receipts) CountForFiles(receipt, -1);
   work_finished_.NotifyAll();
-  if (applied) std::ignore = co_await DropReceipts(session_, commit_key, receipts);
+  if (applied && !IsLabelCheckRunning(session_, commit_key)) {
+    std::ignore = co_await (has_other_label ? SettleKey(session_, commit_key)
+                                            : DropReceipts(session_, commit_key, receipts));
+  }
   CountReceipts(GetFileId(commit_key), -static_cast<int>(receipts.size()));
   unfinished_count_ -= receipts.size();
   work_finished_.NotifyAll();
@@ -113,7 +119,9 @@ Task<> SettleQueue::SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> rec
 Task<> SettleQueue::SettleCreation(FileId file_id) {
   const LocalCreation local = session_.local_creations.at(file_id);
   ++unfinished_count_;
-  const Result<> result = co_await FinishCreation(session_, local.entry_key, file_id, local.creation);
+  Result<> result = co_await Materialize(session_, local.entry_key, file_id, local.creation);
+  if (result && !IsLabelCheckRunning(session_, local.entry_key))
+    result = co_await DropCreation(session_, local.entry_key, file_id);
   // An open handle depends on the local copy until the inode exists.
   if (result) {
     session_.local_creations.erase(file_id);

@@ -75,8 +75,8 @@ class UnnamedFileRepair {
     if (options_.is_dry_run) co_return {};
     for (const Key& key : unlinked_keys_) {
       CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session_.reader.Read(key));
-      const auto& receipts = snapshot->value.GetEntry().receipts;
-      if (!receipts.empty()) CO_RETURN_IF_ERROR(co_await SettleReceipts(session_, key, receipts));
+      const Entry& entry = snapshot->value.GetEntry();
+      CO_RETURN_IF_ERROR(co_await SettleReceipts(session_, key, entry, entry.receipts));
     }
     co_return {};
   }
