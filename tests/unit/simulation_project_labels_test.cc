@@ -104,6 +104,23 @@ TEST_F(ProjectLabelsTest, DirectoryOfAPausedAndKilledRenameLeavesANewProject) {
   RunScenario(scenario());
 }
 
+TEST_F(ProjectLabelsTest, TrashCountsAFileThatIsRemovedBeforeItHasALabel) {
+  const auto scenario = [&]() -> Task<> {
+    for (const std::string path : {"/show", "/show/inner"}) {
+      const FileId project_id = co_await AddDirectory(path);
+      co_await AddFile(path + "/frame", "abc");
+      hooks_.branch_counts.clear();
+      TaskGroup command(client_.host);
+      command.Spawn(SetProject(worker_.GetSession(), project_id, {.trash_seconds = 1000}));
+      while (!hooks_.branch_counts.contains("pass over the directories of a tree")) co_await Sleep(1ms);
+      co_await RemoveTree(path + "/frame");
+      ExpectSuccess(co_await command.Join());
+      EXPECT_EQ(co_await GetSettledUsage(project_id), (UsageCounts{0, 0, 0, 3, 1})) << path;
+    }
+  };
+  RunScenario(scenario());
+}
+
 // The parameter disables the rule that the test is about.
 class LabelRuleTest : public testing::TestWithParam<bool>, public ProjectRun {
  protected:

@@ -46,6 +46,9 @@ Link AnnounceLink(Session& session, Proposal& proposal, const LinkRequest& reque
   const FileId project_id = request.directory->project_id;
   if (!request.removal.empty()) {
     inode.trash_link_ids.push_back(link.id);
+    // The walk of a new project does not list its trash.
+    if (inode.project_id == 0 || request.directory->project_clock > inode.project_clock)
+      SetLabel(session, proposal, project_id);
   } else if (project_id != 0 || inode.CountNames() == 0) {
     SetLabel(session, proposal, project_id);
   }

@@ -122,9 +122,12 @@ Task<Result<>> KeepFile(Session& session, const Credentials& credentials, const 
   const Removal removal = MakeRemoval(session, credentials, pending, settings);
   const Location location = ChooseTrashLocation(session, settings.trash_directory_id, removal);
   // The permissions of a trash directory never change, so its inode need not be read.
+  const Inode directory{.mode = S_IFDIR | S_IRWXU,
+                        .project_id = pending.directory->project_id,
+                        .project_clock = pending.directory->project_clock};
   const LinkRequest request{.file_id = pending.link.file_id,
                             .entry_key = MakeEntryKey(location.directory_id, location.name),
-                            .directory = std::make_shared<Inode>(Inode{.mode = S_IFDIR | S_IRWXU}),
+                            .directory = std::make_shared<Inode>(directory),
                             .removal = EncodeRemoval(removal)};
   const Result<> result = co_await LinkFile(session, GetRegistryCredentials(), request);
   if (is_repeated && (result || HasErrorCode(result, ENOSPC) || HasErrorCode(result, EMLINK))) {
