@@ -131,15 +131,24 @@ Task<Result<>> PrepareCommit(RenameRequest& request, const Intent& intent, const
 }
 
 // The intent of a rename drops the creation, which must stay until the label of its file has been checked.
-bool MayHaveLateLabel(const RenameRequest& request, const Entry& entry) {
-  if (!entry.creation || !IsEnabled(SafetyRule::kLabelCheckPrecedesSettling)) return false;
+bool MayHaveLateLabel(const RenameRequest& request, FileId file_id, const Creation& creation) {
+  if (request.has_settled_creation || !IsEnabled(SafetyRule::kLabelCheckPrecedesSettling)) return false;
   Session& session = request.session;
-  if (session.local_creations.contains(entry.link->file_id) &&
-      !IsLabelCheckRunning(session, request.source_key))
-    return false;
-  return !request.has_settled_creation &&
-         (entry.creation->inode.project_id != request.GetSource().project_id ||
-          IsSlowCall(session, request.start_time));
+  const bool has_other_label = creation.inode.project_id != request.GetSource().project_id;
+  // An equal label proves nothing if this call has read it long before the creation committed.
+  if (!session.local_creations.contains(file_id))
+    return has_other_label || IsSlowCall(session, request.start_time);
+  return IsLabelCheckRunning(session, request.source_key,
+                             has_other_label ? TimePoint::min() : request.start_time);
+}
+
+bool UsesPrediction(const RenameRequest& request) {
+  Session& session = request.session;
+  if (!session.recent_names.PredictsRename(request.source_key, request.destination_key)) return false;
+  const auto local =
+      session.local_creations.find(session.recent_names.Find(request.source_key)->link.file_id);
+  return local == session.local_creations.end() ||
+         !MayHaveLateLabel(request, local->first, local->second.creation);
 }
 
 // The source's link, held in place by a chosen intent.
@@ -151,8 +160,7 @@ struct HeldLink {
 
 Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
   Session& session = request.session;
-  if (session.recent_names.PredictsRename(request.source_key, request.destination_key) &&
-      !IsLabelCheckRunning(session, request.source_key)) {
+  if (UsesPrediction(request)) {
     const FileId file_id = session.recent_names.Find(request.source_key)->link.file_id;
     CO_RETURN_IF_ERROR(co_await MaterializeLocalCreation(session, file_id));
     const auto prediction = session.recent_names.TakePrediction(request.source_key, request.destination_key);
@@ -174,7 +182,7 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
     // An rmdir of the directory could not fence an intent whose commit key is inside it.
     if (entry.link->file_id == GetFileId(request.destination_key)) return MakeError(EINVAL);
     RETURN_IF_ERROR(CheckPermission(request.credentials, *request.source_directory, kDirectoryChangeMask));
-    has_late_label = MayHaveLateLabel(request, entry);
+    has_late_label = entry.creation && MayHaveLateLabel(request, entry.link->file_id, *entry.creation);
     if (has_late_label) return MakeError(ECANCELED);
     if (request.IsMove(*entry.link) && !request.queue_lock) return MakeError(kNeedsQueueLock);
     if (intent_need != SpaceNeed::kNone) RETURN_IF_ERROR(proposal.RequireSpace(intent_need));

@@ -1,5 +1,7 @@
 #include "client/projects/late_labels.h"
 
+#include <algorithm>
+
 #include "base/test_hooks.h"
 #include "client/projects/labeling.h"
 #include "client/transaction/settle.h"
@@ -29,8 +31,8 @@ Task<> CheckLabelOfSlowCall(Session& session, Key entry_key, LabelReads reads) {
     }
     co_await session.scheduler.Sleep(session.cluster.timing.operation_timeout);
   }
-  auto& check_counts = session.projects->label_check_counts;
-  if (--check_counts[entry_key] == 0) check_counts.erase(entry_key);
+  auto& checks = session.projects->label_checks;
+  if (--checks[entry_key].count == 0) checks.erase(entry_key);
 }
 
 // Returns null if the file has been deleted.
@@ -91,7 +93,8 @@ void CheckLabelIfSlow(Session& session, const Key& entry_key, const LabelReads& 
   // With different labels, the file may have left a tree that is being labeled.
   if (!IsSlowCall(session, reads.start_time) && reads.source.project_id == reads.destination.project_id)
     return;
-  ++session.projects->label_check_counts[entry_key];
+  RunningLabelChecks& checks = session.projects->label_checks[entry_key];
+  checks = {checks.count + 1, session.scheduler.GetTime()};
   // The task is no part of the call, whose timeouts and interrupts would apply to it.
   const TraceId trace_id = session.scheduler.GetTraceId();
   session.scheduler.SetTraceId(kNoTrace);
@@ -99,9 +102,20 @@ void CheckLabelIfSlow(Session& session, const Key& entry_key, const LabelReads& 
   session.scheduler.SetTraceId(trace_id);
 }
 
-bool IsLabelCheckRunning(const Session& session, const Key& entry_key) {
-  return session.projects->label_check_counts.contains(entry_key) &&
+bool IsLabelCheckRunning(const Session& session, const Key& entry_key, TimePoint min_start_time) {
+  const auto checks = session.projects->label_checks.find(entry_key);
+  return checks != session.projects->label_checks.end() &&
+         checks->second.latest_start_time >= min_start_time &&
          IsEnabled(SafetyRule::kLabelCheckPrecedesSettling);
+}
+
+Task<bool> WaitForLabelChecks(Session& session, const Key& entry_key) {
+  const TimePoint deadline = session.scheduler.GetTime() + session.cluster.timing.operation_timeout;
+  while (IsLabelCheckRunning(session, entry_key)) {
+    if (session.scheduler.GetTime() >= deadline) co_return false;
+    co_await session.scheduler.Sleep(session.cluster.timing.client_settle_delay);
+  }
+  co_return true;
 }
 
 bool NeedsLabelCheck(const Entry& entry, const Receipt& receipt) {
@@ -113,7 +127,18 @@ Task<Result<>> CheckLabelOfReceipt(Session& session, const Key& entry_key, const
   const bool is_move = receipt.move_sequence != 0;
   if (!IsEnabled(SafetyRule::kSlowCallChecksProject) || (!is_move && !HasLabelOfDirectory(entry_key, entry)))
     co_return {};
-  co_return co_await CheckLabel(session, GetFileId(entry_key),
+  const FileId directory_id = GetFileId(entry_key);
+  const auto is_in_other_directory = [&](const Key& key) {
+    return GetKind(key) == KeyKind::kEntry && GetFileId(key) != directory_id;
+  };
+  // A new file has had no name in another directory, so a publish outside projects needs no read of its
+  // inode.
+  if (receipt.renamed_file_id == 0 && std::ranges::none_of(receipt.intent_keys, is_in_other_directory)) {
+    CO_ASSIGN_OR_RETURN(const InodePointer directory,
+                        co_await ReadInodeIfPresent(session, directory_id, {.is_cacheable = true}));
+    if (directory == nullptr || directory->project_id == 0) co_return {};
+  }
+  co_return co_await CheckLabel(session, directory_id,
                                 is_move ? receipt.renamed_file_id : entry.link->file_id, receipt.id.clock);
 }
 

@@ -21,7 +21,10 @@ bool IsSlowCall(Session& session, TimePoint start_time);
 // have missed the file.
 void CheckLabelIfSlow(Session& session, const Key& entry_key, const LabelReads& reads);
 // The session must then not drop its receipts or its creation from the entry.
-bool IsLabelCheckRunning(const Session& session, const Key& entry_key);
+bool IsLabelCheckRunning(const Session& session, const Key& entry_key,
+                         TimePoint min_start_time = TimePoint::min());
+// Returns false if a check is still running after the operation timeout.
+Task<bool> WaitForLabelChecks(Session& session, const Key& entry_key);
 
 // Whether CheckLabelOfReceipt must precede the drop of the receipt, unless its own client drops it.
 bool NeedsLabelCheck(const Entry& entry, const Receipt& receipt);

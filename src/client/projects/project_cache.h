@@ -36,13 +36,18 @@ struct CachedProject {
   Signal measured;
 };
 
+// See late_labels.h.
+struct RunningLabelChecks {
+  int count = 0;
+  TimePoint latest_start_time;
+};
+
 class ProjectCache {
  public:
   absl::node_hash_map<FileId, CachedProject> projects;
   // By entry key and link id: links that are in the trash, and whose removal is about to be repeated.
   absl::flat_hash_set<std::string> kept_links;
-  // By entry key: the running checks of late_labels.h.
-  absl::flat_hash_map<Key, int> label_check_counts;
+  absl::flat_hash_map<Key, RunningLabelChecks> label_checks;  // By entry key.
 };
 
 // `root` is null if the directory has been deleted. `read_time` precedes the read.

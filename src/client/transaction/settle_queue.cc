@@ -107,7 +107,7 @@ Task<> SettleQueue::SettleReceiptsOfKey(Key commit_key, std::vector<Receipt> rec
   // The files need not wait for the commit key, which may be contended.
   for (const Receipt& receipt : receipts) CountForFiles(receipt, -1);
   work_finished_.NotifyAll();
-  if (applied && !IsLabelCheckRunning(session_, commit_key)) {
+  if (applied && co_await WaitForLabelChecks(session_, commit_key)) {
     std::ignore = co_await (has_other_label ? SettleKey(session_, commit_key)
                                             : DropReceipts(session_, commit_key, receipts));
   }
@@ -120,7 +120,7 @@ Task<> SettleQueue::SettleCreation(FileId file_id) {
   const LocalCreation local = session_.local_creations.at(file_id);
   ++unfinished_count_;
   Result<> result = co_await Materialize(session_, local.entry_key, file_id, local.creation);
-  if (result && !IsLabelCheckRunning(session_, local.entry_key))
+  if (result && co_await WaitForLabelChecks(session_, local.entry_key))
     result = co_await DropCreation(session_, local.entry_key, file_id);
   // An open handle depends on the local copy until the inode exists.
   if (result) {
