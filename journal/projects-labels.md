@@ -60,8 +60,8 @@ left the project, or missed a file, for ever. The server also ignored directorie
 
 A file with several names keeps its label when one of them is outside all projects, because another may be inside.
 
-**Cost without projects.** A call that takes under 2 s sends no further request, except that one receipt in 64 on a contended name is left to its own client. A server reads the file's inode for an abandoned receipt,
-besides the directory's, and both reads now precede the drop. So seeds with slow or abandoned calls have new schedules.
+**Cost without projects.** A call that takes under 2 s sends no further request, except that one receipt in 64 on a contended name is left to its own client. A slow publish reads its directory, as before.
+For an abandoned rename or link of an older file, a server also reads the file's inode. These reads now precede the drop, so seeds with slow or abandoned calls have new schedules.
 
 **Tests.** `LateLabelTest` pauses eight kinds of call after each of their requests, and then kills the client during its check, or all servers during theirs. Without `LabelCheckPrecedesSettling`, each of the 16
 combinations miscounted at 2 to 20 of its pause points, and with it at none. `simulator --project` no longer relabels before its final check.
@@ -70,6 +70,8 @@ combinations miscounted at 2 to 20 of its pause points, and with it at none. `si
 
 - The check by the server was missing at first, on the guess that a slow call and a dead client never coincide with a walk. `simulator --project`, whose leases last milliseconds, left a directory unlabeled in
   1 of 300 seeds. That led to the check, and to retries of the client's.
+- While its check ran, a session at first gave up the predicted rename, and left its markers to the servers. Under overload every call is slow, so `ThreeTimesTheCapacityKeepsThePeakRate/DeepClients` fell
+  from 152 to 126 publishes a second. It has 151 with three changes, not measured apart: the rename keeps its prediction if the labels are equal, the session waits for the check, and servers read no inode for a publish.
 - The first mutation tests of late names paused at fixed times, and 3 of 16 missed the rule's removal. Pauses by request count still missed one: the client was killed after its label was sent, because
   a creator needs no prepare. The kill now precedes the read of the ancestors.
 - `rmdir` must know whether it removes a project's root, and read the inode with a lease. A client that died then delayed the next change of that directory by 1 s instead of 160 ms, which
