@@ -12,7 +12,7 @@ from tree_layout import SHARED_FRAME_SUFFIX, TOGGLE_SUFFIX
 from verdict import Verdict, group_by
 
 CHANGE_OPERATIONS = {"create", "write_frame", "write_cells", "truncate", "append", "rename", "unlink",
-                     "mkdir", "rmdir", "chmod", "link"}
+                     "mkdir", "rmdir", "chmod", "set_acl", "link"}
 # All others must work on a full disk, and so must a rename over an existing name.
 ALLOCATING_OPERATIONS = CHANGE_OPERATIONS - {"unlink", "rmdir"} | {"open_shared", "lock"}
 OPEN_FILE_TIMEOUT_SECONDS = 300

@@ -72,7 +72,7 @@ def parse_arguments() -> argparse.Namespace:
         command.set_defaults(features=False, mount_options="rw")
     for command in (run, growth, record):
         command.add_argument("--features", action="store_true",
-                             help="add frames in pieces, mapped pages, cached descriptors and projects")
+                             help="add frames in pieces, mapped pages, cached descriptors, ACLs and projects")
         command.add_argument("--mount-options", default="rw", help="such as buffered_writes,cached_reads")
 
     check = commands.add_parser("check", help="check the merged records")

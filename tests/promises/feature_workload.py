@@ -1,4 +1,4 @@
-"""A client for frames in pieces, mapped pages, cached descriptors, and a full project."""
+"""A client for frames in pieces, mapped pages, cached descriptors, ACLs and a full project."""
 
 import errno
 import mmap
@@ -6,14 +6,17 @@ import os
 import random
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from call_log import get_time
 from client_workload import Workload
 from recorded_mount import OpenFile, RecordedMount
-from tree_layout import (CACHED_FILES, CHANGE_WINDOW_SECONDS, FULL_PROJECT, INDEXES, MAPPED_FILES,
-                         is_change_window)
+from tree_layout import (ACL_DIRECTORIES, CACHED_FILES, CHANGE_WINDOW_SECONDS, FULL_PROJECT, INDEXES,
+                         MAPPED_FILES, is_change_window)
 
 PAUSE_SECONDS = 0.01
+# Enough for the directory to become busy, so that the kernel caches it.
+SEARCH_COUNT = 10
 # A mount caches no descriptor of a file for 10 s after a change has ended one.
 CACHED_CHANGE_PERIOD_SECONDS = 18
 
@@ -24,7 +27,7 @@ class FeatureWorkload(Workload):
         self._mappings: dict[str, tuple[OpenFile, mmap.mmap]] = {}
         self._cached_files: dict[str, OpenFile] = {}
         self._weights = {self._publish_in_pieces: 1, self._read_in_pieces: 2, self._use_mapped_file: 60,
-                         self._use_cached_file: 40, self._exceed_quota: 2}
+                         self._use_cached_file: 40, self._use_acl_directory: 30, self._exceed_quota: 2}
 
     def run_step(self) -> None:
         time.sleep(PAUSE_SECONDS)
@@ -83,6 +86,14 @@ class FeatureWorkload(Workload):
             if error.errno == errno.ESTALE:
                 self._mount.close_file(self._cached_files.pop(path))
             raise
+
+    def _use_acl_directory(self) -> None:
+        index = self._random.choice(INDEXES)
+        if is_change_window(index):
+            self._mount.set_search_acl(ACL_DIRECTORIES[index], self._random.random() < 0.5)
+        for _ in range(SEARCH_COUNT):
+            with suppress(PermissionError):
+                self._mount.search_unprivileged(ACL_DIRECTORIES[index])
 
     def _exceed_quota(self) -> None:
         self._mount.exceed_quota(f"../{FULL_PROJECT}", self._create_token(), self._random.random() < 0.5)

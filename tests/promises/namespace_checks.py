@@ -8,7 +8,7 @@ from call_log import Call
 from payload import EMPTY, INVALID_PREFIX
 from register_check import Register, check_registers
 from toggle_check import ToggleStep, find_impossible_steps
-from tree_layout import INITIAL_MODE, MOVED_DIRECTORIES, SHARED_FRAME_SUFFIX, TOGGLE_SUFFIX
+from tree_layout import ACL_DIRECTORIES, INITIAL_MODE, MOVED_DIRECTORIES, SHARED_FRAME_SUFFIX, TOGGLE_SUFFIX
 from verdict import Verdict, group_by
 
 ABSENT = None
@@ -122,14 +122,17 @@ def check_toggles(calls: list[Call], verdict: Verdict) -> None:
 
 
 def check_modes(calls: list[Call], verdict: Verdict) -> None:
-    mode_calls = (call for call in calls if call.operation in ("chmod", "get_mode", "search"))
+    mode_calls = (call for call in calls if call.operation in ("chmod", "set_acl", "get_mode", "search"))
     for path, path_calls in group_by(mode_calls, lambda call: call.path).items():
         mode = Register(f"mode of {path}", "directory_modes", INITIAL_MODE)
-        permission = Register(f"search permission of {path}", "directory_modes", True)
+        permission = Register(f"search permission of {path}",
+                              "acls" if path in ACL_DIRECTORIES else "directory_modes", True)
         for call in path_calls:
             if call.operation == "chmod":
                 mode.add_write(call.arguments["mode"], call)
                 permission.add_write(bool(call.arguments["mode"] & 1), call)
+            elif call.operation == "set_acl":
+                permission.add_write(call.arguments["allows_search"], call)
             elif call.operation == "get_mode" and not call.error:
                 mode.add_read(call.result, call)
             elif call.operation == "search" and call.error in ("", "EACCES"):

@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import stat
+import struct
 import time
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
@@ -15,6 +16,7 @@ from call_log import CallLog, get_time
 from payload import INVALID_PREFIX, decode_cells, decode_payload, encode_payload
 from tree_layout import MAPPED_FILES, QUOTA_FILE
 
+ACL_VERSION = 2
 ATOMIC_WRITE_BYTES = 1 << 20
 CELL_COUNT = 12
 LOG_RECORD_SIZE = 100
@@ -238,6 +240,16 @@ class RecordedMount:
 
     def set_mode(self, path: str, mode: int) -> None:
         self._record("chmod", path, lambda: os.chmod(path, mode, dir_fd=self._root), mode=mode)
+
+    def set_search_acl(self, path: str, allows_search: bool) -> None:
+        """Changes only the ACL entry of the user of `search_unprivileged`."""
+        # The tags are those of the owner, a named user, the group, the mask and the others.
+        entries = [(0x01, 7, 0), (0x02, 4 + allows_search, UNPRIVILEGED_USER_ID), (0x04, 5, 0), (0x10, 5, 0),
+                   (0x20, 5, 0)]
+        value = struct.pack("<I", ACL_VERSION) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
+        absolute_path = f"/proc/self/fd/{self._root}/{path}"
+        self._record("set_acl", path, lambda: os.setxattr(absolute_path, "system.posix_acl_access", value),
+                     allows_search=allows_search)
 
     def search_unprivileged(self, directory: str) -> None:
         """Looks up a name in `directory` as another user. Requires root."""

@@ -35,6 +35,13 @@ def test_only_a_page_fault_waits_for_the_end_of_an_outage(is_mapped, violations)
     assert find_violations([read], [Fault("quorum", 19, 40)]) == violations
 
 
+@pytest.mark.parametrize("error, violations", [("EACCES", set()), ("", {"acls"})])
+def test_new_acl_applies_at_once(error, violations):
+    calls = [make_call(1, "set_acl", "modes/0.acl", allows_search=False),
+             make_call(2, "search", "modes/0.acl", error=error)]
+    assert find_violations(calls) == violations
+
+
 @pytest.mark.parametrize("calls, item, valid_counts", [
     ([make_call(1, "unlink", HOT)], (HOT, False), {1}),
     ([make_call(1, "unlink", HOT, error="EIO")], (HOT, False), {0, 1}),

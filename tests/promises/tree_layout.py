@@ -25,6 +25,8 @@ LINKED_FILE = "summaries/linked"
 # Files whose cells are pages that clients map, and files that they read through read-only descriptors.
 MAPPED_FILES = [f"idle/{index}.mapped.cells" for index in INDEXES]
 CACHED_FILES = [f"idle/{index}.cached.cells" for index in INDEXES]
+# Their ACLs grant or deny the search to one user, and their modes never change.
+ACL_DIRECTORIES = [f"modes/{index}.acl" for index in INDEXES]
 # A project beside the tree, whose only file uses up its quota.
 FULL_PROJECT = "full-project"
 QUOTA_FILE = "file"
@@ -44,7 +46,7 @@ def create_tree(tree: Path, client: str) -> None:
     for path in ["", "shots", "idle", "moved", "modes", "holds", "summaries", *SUMMARY_DIRECTORIES]:
         (staging_directory / path).mkdir()
         (staging_directory / path).chmod(INITIAL_MODE)
-    for path in MODE_DIRECTORIES + [first_path for first_path, _ in MOVED_DIRECTORIES]:
+    for path in MODE_DIRECTORIES + ACL_DIRECTORIES + [first_path for first_path, _ in MOVED_DIRECTORIES]:
         (staging_directory / path).mkdir()
         (staging_directory / path).chmod(INITIAL_MODE)
         (staging_directory / path / "anchor").touch()
