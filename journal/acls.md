@@ -54,11 +54,15 @@ By reasoning, `access` and the open of a FIFO can still use the previous ACL if 
 
 An ACL change on the same mount counts as a foreign one, because the kernel's copy of the mode changes only with the next GETATTR. That delays only callers that the mount cannot inspect.
 
+A review found one more race. If another mount removes the ACL between a check's GETATTR and its GETXATTR, the kernel pairs the old mode, whose group bits were the mask, with no ACL. The owning group then passes a check that
+neither version allows. `ESTALE` would repeat a path walk, but fail `fgetxattr` for as long as the descriptor is idle. So that GETXATTR gets the new mode as an ACL of three entries. A third thread's GETATTR between the two still
+hides the change from the mount; by reading, a local file system has the same window, because the kernel reads the mode before the ACL.
+
 ## What stays stale
 
 `getxattr` of an ACL uses the kernel's cache without any timeout, and any permission check fills that cache. A path's revalidation drops it; a descriptor, a mount point and a cached directory name have none.
 The kernel then sends no request, so a mount that is paused or has no lease cannot know that it must act. The only way to keep the cache empty is an invalidation before each reply to GETXATTR, which also invalidates the attributes
-and discards concurrent replies, and would trade this for checks against old modes. A GETXATTR that does arrive equals that of a permission check, so it gets the ACL of the latest attributes too. `getfacl`, `cp`, rsync and tar call `stat` first.
+and discards concurrent replies, and would trade this for checks against old modes. A GETXATTR that does arrive equals that of a permission check, so it gets the ACL of the latest attributes too. Reading the inode for one that arrives long after them would make the old answer rarer, and cannot remove it; that was not built. `getfacl`, `cp`, rsync and tar call `stat` first.
 
 ## Smaller findings
 

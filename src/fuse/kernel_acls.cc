@@ -19,15 +19,26 @@ Result<std::string> SelectAcl(std::span<const ExtendedAttribute> attributes, Acl
   return *bytes;
 }
 
+Acl ConvertModeToAcl(uint32_t mode) {
+  return {{AclTag::kOwner, (mode & S_IRWXU) >> 6U},
+          {AclTag::kOwningGroup, (mode & S_IRWXG) >> 3U},
+          {AclTag::kOther, mode & S_IRWXO}};
+}
+
+void RecordAclChange(const Adapter& adapter, NodeState& node) {
+  node.acls.reset();
+  node.acl_current_time = adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+}
+
 }  // namespace
 
 void RecordAclHash(const Adapter& adapter, NodeState& node, uint64_t acl_hash) {
   if (std::exchange(node.acl_hash, acl_hash).value_or(acl_hash) != acl_hash) RecordAclChange(adapter, node);
 }
 
-void RecordAclChange(const Adapter& adapter, NodeState& node) {
-  node.acls.reset();
-  node.acl_current_time = adapter.scheduler.GetTime() + adapter.session.cluster.timing.permission_check_delay;
+void RecordOwnAclChange(const Adapter& adapter, NodeState& node) {
+  RecordAclChange(adapter, node);
+  node.acl_hash.reset();
 }
 
 void RecordDroppedAcls(const Request& request, NodeId node_id) {
@@ -54,6 +65,9 @@ Task<Result<std::string>> GetNodeAcl(Request& request, NodeId node_id, AclType t
   if (!node.acl_hash) node.acl_hash = acl_hash;
   if (node.acl_hash != acl_hash) {
     RecordAclChange(adapter, node);
+    // Without an ACL, the kernel would grant the owning group its old mode's group bits, which were the mask.
+    if (type == AclType::kAccess && FindEncodedAcl(inode->extended_attributes, type) == nullptr)
+      co_return EncodeAcl(ConvertModeToAcl(inode->mode));
   } else if (acl_hash != 0) {
     node.acls = std::make_unique<std::vector<ExtendedAttribute>>(inode->extended_attributes);
     std::erase_if(*node.acls,

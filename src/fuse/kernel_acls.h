@@ -14,12 +14,13 @@ namespace mendfs::fuse {
 // Precedes each reply with attributes.
 void RecordAclHash(const Adapter& adapter, NodeState& node, uint64_t acl_hash);
 // Follows an attempt to change an ACL through the node.
-void RecordAclChange(const Adapter& adapter, NodeState& node);
+void RecordOwnAclChange(const Adapter& adapter, NodeState& node);
 // Precedes RecordAclHash in the reply to a GETATTR.
 void RecordDroppedAcls(const Request& request, NodeId node_id);
 
 // Returns the encoded ACL that belongs to the node's latest attributes, or a later one. A permission check
-// has just read those, so this needs no server unless the ACLs are new to the node. Fails with ENODATA.
+// has just read those, so this needs no server unless the ACLs are new to the node. Fails with ENODATA, but
+// returns the mode as an ACL if another client has removed the access ACL since those attributes.
 Task<Result<std::string>> GetNodeAcl(Request& request, NodeId node_id, AclType type);
 
 // In the flags of a SETXATTR: the kernel has found that an access ACL of this caller clears the set-gid bit.

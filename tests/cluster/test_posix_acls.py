@@ -216,6 +216,19 @@ def test_descriptor_shows_the_acl_of_another_mount_without_fstat(start_cluster):
         check_promise(get_acl(file.fileno()) == ALLOWS_SECOND, "fgetxattr has returned the previous ACL")
 
 
+def test_removed_acl_is_not_combined_with_the_previous_mode(start_cluster):
+    """A permission check sends the same two requests as fstat and fgetxattr."""
+    mount, other_mount = start_cluster(mount_options="no_leases").mounts
+    (other_mount / "file").touch()
+    set_acl(other_mount / "file", f"u::rw-,u:{FIRST}:rw-,g::---,m::rw-,o::---")
+    with open(mount / "file") as file:
+        assert stat.S_IMODE(os.fstat(file.fileno()).st_mode) == 0o660
+        set_acl(other_mount / "file", "u::rw-,g::---,o::---")
+        assert os.getxattr(file.fileno(), ACCESS_ACL) == encode_acl("u::rw-,g::---,o::---")
+        assert stat.S_IMODE(os.fstat(file.fileno()).st_mode) == 0o600
+        assert get_error_code(lambda: os.getxattr(file.fileno(), ACCESS_ACL)) == errno.ENODATA
+
+
 def test_previous_owner_cannot_set_an_acl(mounts):
     with open(mounts[0] / "file", "w") as file:
         os.fchown(file.fileno(), FIRST, FIRST)

@@ -96,7 +96,7 @@ Task<Result<>> SetAclAndReply(Request& request, fuse_ino_t node_id, AclType type
   if (request.adapter.has_extended_setxattr) keeps_setgid = (flags & kClearsSetgidFlag) == 0;
   const Result<> result = co_await SetAcl(request.session, request.credentials, request.GetFileId(node_id),
                                           type, std::move(*acl), keeps_setgid);
-  RecordAclChange(request.adapter, request.GetNode(node_id));
+  RecordOwnAclChange(request.adapter, request.GetNode(node_id));
   co_return request.ReplyEmpty(result);
 }
 
