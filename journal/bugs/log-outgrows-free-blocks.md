@@ -36,7 +36,7 @@ A failed checkpoint now also deletes its partial file, which kept the blocks tha
 
 | run | before | after |
 |---|---|---|
-| the test, on 48 MiB | 1 of 33 failed | 0 of 24 |
+| the test, on 48 MiB | 1 of 33 failed | 0 of 36 |
 | on 20 MiB | 3 of 4 | 0 of 10 |
 | on 12 MiB | not run | 0 of 6 |
 | on 48 MiB, while a file takes all free blocks for 0.7 s of every 2.7 s | 2 of 2, within 11 s | 0 of 2, with 24 and 36 waits for blocks |
