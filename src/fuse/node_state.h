@@ -157,6 +157,9 @@ struct NodeState {
   std::weak_ptr<WriterState> writers;
   // Of a directory, which a process can still use as its working directory after the servers have deleted it.
   std::unique_ptr<Attributes> directory_attributes;
+  // Of a directory: the replies since that time for which NeedsDirectoryTimes has returned false.
+  TimePoint uncached_walk_start_time = TimePoint::min();
+  uint32_t uncached_walk_count = 0;
   // Holds a FIFO, socket or device, because the kernel opens those without a request.
   std::shared_ptr<void> keep_open;
 };

@@ -16,7 +16,8 @@ Task<Result<Attributes>> GetAttributes(Session& session, FileId file_id) {
   co_return co_await GetAttributesAndParent(session, file_id, parent_id);
 }
 
-Task<Result<Attributes>> GetAttributesAndParent(Session& session, FileId file_id, FileId& parent_id) {
+Task<Result<Attributes>> GetAttributesAndParent(Session& session, FileId file_id, FileId& parent_id,
+                                                std::function<Task<bool>()> needs_times) {
   const bool has_queued_changes = session.settle_queue.Affects(file_id);
   CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadSnapshotAfterUnlinks(session, file_id));
   InodePointer inode(snapshot, snapshot->value.FindInode());
@@ -29,7 +30,7 @@ Task<Result<Attributes>> GetAttributesAndParent(Session& session, FileId file_id
   if (S_ISDIR(inode->mode)) {
     if (NeedsShardRead(session, file_id, *inode)) co_await CompleteSummary(session, file_id);
     if (std::vector<Key> guard_keys = ListUnpublishedShards(session, file_id, *snapshot);
-        !guard_keys.empty()) {
+        !guard_keys.empty() && (!needs_times || co_await needs_times())) {
       CountBranch("stat reads unpublished shards");
       co_await ReadAvailableShards(session, file_id, std::move(guard_keys));
     }

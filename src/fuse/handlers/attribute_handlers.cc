@@ -22,6 +22,7 @@
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/reloads.h"
 #include "fuse/page_cache/resizes.h"
+#include "fuse/path_walks.h"
 #include "fuse/permission_reloads.h"
 #include "fuse/request.h"
 
@@ -49,7 +50,8 @@ Result<> ReplyAttributes(const Request& request, NodeId node_id, const Result<At
 Task<Result<Attributes>> GetNodeAttributes(Request& request, NodeId node_id, FileId* parent_id = nullptr) {
   FileId unused_id = 0;
   Result<Attributes> attributes = co_await GetAttributesAndParent(
-      request.session, request.GetFileId(node_id), parent_id != nullptr ? *parent_id : unused_id);
+      request.session, request.GetFileId(node_id), parent_id != nullptr ? *parent_id : unused_id,
+      [&] { return NeedsDirectoryTimes(request, node_id); });
   if (const auto& last_attributes = request.GetNode(node_id).directory_attributes;
       last_attributes != nullptr && HasErrorCode(attributes, ESTALE)) {
     attributes = *last_attributes;
