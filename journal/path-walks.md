@@ -62,3 +62,7 @@ The first farm is larger than the machine: its servers use 20 cores, and the off
   A machine with many busy mounts should turn it off.
 - **The job start is no regression in the protocol.** 500 simulated clients take 112 ms and 64.8 requests, where [the herds' entry](herds.md#measurements) has 142 and 66. A mount's 44 to 48 requests for lookups are about what its cold path, three new
   directories and two names need. Its `mkdir -p` uses `stat`, which reads late shards: 30 to 253 requests on the saturated farm, and 12 on the other.
+
+## At full size
+
+**The question.** With 4,000 mounts, does the farm still stop when a server of the root's set reboots? One machine cannot tell, because its cores bind first, and its packet limit is an assumption.
