@@ -57,11 +57,14 @@ Task<bool> AreAllLostKeysDamaged(SimulatedClient& administrator, SimulatedServer
   co_return !lost_keys.empty();
 }
 
-Task<Result<>> RecoverLostKeys(SimulatedClient& administrator, SimulatedServer& server) {
+Task<> RecoverLostKeys(SimulatedClient& administrator, SimulatedServer& server, Result<>& verdict) {
   co_await server.ShutDown();
   const Result<> accepted = co_await AcceptLostKeys(server);
   server.Start();
-  CO_RETURN_IF_ERROR(accepted);
+  if (!accepted) {
+    verdict = accepted;
+    co_return;
+  }
   Session& session = administrator.GetSession();
   const auto is_voting = [&](const ServerReport& member) {
     return member.server_index == server.GetOptions().server_index && member.status &&
@@ -70,13 +73,11 @@ Task<Result<>> RecoverLostKeys(SimulatedClient& administrator, SimulatedServer& 
   // `repair` sees the mark only then.
   while (std::ranges::none_of(co_await GetServerStatuses(session), is_voting))
     co_await administrator.host.Sleep(session.cluster.timing.round_timeout);
-  Result<> verdict;
   const TreeRepairOptions options{.report_problem = [&](const std::string& path, std::string_view problem) {
     verdict = MakeError(EUCLEAN, "repair after the loss of an undecided write: {}: {}", path, problem);
   }};
   while (!co_await RepairTree(session, options))
     co_await administrator.host.Sleep(session.cluster.timing.round_timeout);
-  co_return verdict;
 }
 
 }  // namespace mendfs

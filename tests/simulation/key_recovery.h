@@ -10,6 +10,7 @@ namespace mendfs {
 Task<bool> AreAllLostKeysDamaged(SimulatedClient& administrator, SimulatedServer& server);
 
 // `mendfs server recover-keys --accept-data-loss`, and then `mendfs repair`, which must find no problem.
-Task<Result<>> RecoverLostKeys(SimulatedClient& administrator, SimulatedServer& server);
+// Stores each error in `verdict` at once, because the end of the run cancels the task.
+Task<> RecoverLostKeys(SimulatedClient& administrator, SimulatedServer& server, Result<>& verdict);
 
 }  // namespace mendfs

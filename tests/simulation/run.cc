@@ -159,8 +159,7 @@ class Run final : public TestHooks {
         if (!co_await AreAllLostKeysDamaged(administrator_, server)) continue;
         CountBranch("operator recovers a blocked file");
         blocked_hosts_.erase(&server.host);
-        if (Result<> result = co_await RecoverLostKeys(administrator_, server); !result)
-          key_recovery_ = std::move(result);
+        co_await RecoverLostKeys(administrator_, server, key_recovery_);
       }
       co_await administrator_.host.Sleep(kOperatorInterval);
     }
