@@ -54,7 +54,29 @@ the old file read the old version of 10 files of 20, although the added set had 
 
 **What no algorithm can detect.** Let every set of the old file return to its backup, and let its servers and a client start with that file. In one run the cluster has grown since the backup, and the messages of the added sets
 are delayed. In the other it has never grown. The disks, the files and the messages that the restored servers get are the same in both, and they have no address of an added server to ask. In the second run the restoration must
-end with a working cluster, so they serve the backup's version, and they do the same in the first. The current configuration tells the two apart. If `repair` ends before the layout arrives, the gates are not compared at all.
+end with a working cluster, so they serve the backup's version, and they do the same in the first. The current configuration tells the two apart.
+
+### If `repair` ends before the layout arrives
+
+A review found that the gates were then never compared, so a slot kept two owners without a time limit. The simulator confirmed it: a minute after the added set's return, the restored gate was still `kOwned`.
+
+| option | result |
+|---|---|
+| Recover whenever a location shows a missed departure. | Rejected. Each ordinary move shows one while the source is `kCommitted`, and so does a replica that lags. |
+| **In a set that has ever been adopted, wait 1 s for heal, read the chosen gate, and recover if that contradicts the location.** | Chosen. A set without an adoption runs none of it. In an adopted one, only a replica that lags for over 1 s sends a read. |
+
+Without the repair mark the set's mover runs, and each claim that the true owner refuses raises the gate's move id above that of the location. An owned gate is therefore compared by the id of its arrival.
+The plain test passed without that rule, so a second one writes such a gate.
+
+**Open bug.** The set serves from the layout's arrival until 1 to 2 s after that of the locations. Its mover also runs in that time. From the code, not reproduced: if the slot's target is a third set, that set accepts the claim and
+the old copy. A fix must stop the set when its first layout proves that it has missed earlier ones, and must not stop it at an ordinary first `set add`.
+
+### Which servers confirm a slot map
+
+Any two answers used to count. With two empty replacements in each other set, the restored set served a slot that it had given away. Now two voters must answer, or else all three servers, since no further copy exists.
+Requiring voters alone would block the recovery on a set that has lost two disks, or that is joining. A set without a quorum whose third server is silent now does block it.
+
+`adoptions` is never cleared, so after one adoption every later `server recover` or `recover-keys` waits for the other sets. Telling the adoption's repair mark from a later one across a restart needs a stored field, so the manual states the wait instead.
 
 ## What failed
 

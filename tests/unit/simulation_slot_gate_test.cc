@@ -9,6 +9,7 @@
 #include "simulation/slot_moves.h"
 #include "tools/admin/fsck.h"
 #include "tools/admin/repair_tree.h"
+#include "unit/known_issues.h"
 #include "unit/offline_commands.h"
 #include "unit/simulation_fixture.h"
 
@@ -38,7 +39,8 @@ class GateHooks final : public TestHooks {
 
 class SimulatedGateTest : public testing::Test, public DirectedRun {
  protected:
-  SimulatedGateTest() : DirectedRun({.set_count = 3}) {}
+  explicit SimulatedGateTest(const SimulatedClusterOptions& options = {.set_count = 3})
+      : DirectedRun(options) {}
 
   // Creates a file on the source, and a layout, before `scenario`.
   void Run(Task<> scenario) {
@@ -329,6 +331,133 @@ TEST_F(SimulatedGateTest, RestoredSetServesOnlyAfterAllOtherSetsHaveAnswered) {
     EXPECT_EQ(co_await ReadFile(AddOutdatedClient()), "old");
   };
   Run(scenario());
+}
+
+TEST_F(SimulatedGateTest, EmptyServersConfirmNoSlotMap) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    file_id_ = co_await MakeFile(FindLocation(kSource), "old");
+    slot_ = GetSlot(MakeInodeKey(file_id_));
+    co_await BackUpSet(kSource);
+    co_await MoveSlot();
+    co_await OverwriteFile(session_);
+    EXPECT_TRUE(co_await WaitForMoves(session_));
+    for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kPowerLoss);
+    for (const size_t set_index : {size_t{0}, kDestination}) {
+      for (SimulatedServer* server : {GetServers(set_index)[1], GetServers(set_index)[2]}) {
+        server->disk.Wipe();
+        server->Start();
+      }
+    }
+    co_await RestoreSet(kSource);
+    const ReadRequest read{.key = MakeInodeKey(file_id_)};
+    EXPECT_EQ(co_await SendRequest(AddOutdatedClient(), kSource, read), Status::kBusy);
+    // These sets still have no quorum, but all of their servers answer.
+    GetServers(0)[0]->Start();
+    GetServers(kDestination)[0]->Start();
+    co_await Sleep(15s);
+    EXPECT_EQ(co_await SendRequest(AddOutdatedClient(), kSource, read), Status::kWrongSet);
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+class SimulatedRestoredGrowthTest : public SimulatedGateTest {
+ protected:
+  SimulatedRestoredGrowthTest() : SimulatedGateTest({.set_count = 1, .added_set_count = 1}) {}
+
+  Task<> RepairSet() {
+    EXPECT_TRUE(co_await RepairTree(AddOutdatedClient(Role::kAdmin),
+                                    {.report_problem = [](const std::string&, std::string_view) {}}));
+  }
+
+  // Leaves the added set stopped.
+  Task<> RestoreAndRepairAfterMove() {
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    file_id_ = co_await MakeFile({kRootId, "file"}, "old");
+    slot_ = GetSlot(MakeInodeKey(file_id_));
+    co_await BackUpSet(0);
+    co_await MoveSlot(co_await AddSimulatedSet(session_, cluster_));
+    co_await OverwriteFile(session_);
+    EXPECT_TRUE(co_await WaitForMoves(session_));
+    for (SimulatedServer* server : GetServers(1)) server->Crash(CrashType::kPowerLoss);
+    co_await RestoreSet(0);
+    co_await RepairSet();
+  }
+
+  Task<> StartAddedSetAndExpectOneOwner() {
+    for (SimulatedServer* server : GetServers(1)) server->Start();
+    co_await Sleep(1min);
+    EXPECT_EQ(co_await SendRequest(AddOutdatedClient(), 0, ReadRequest{.key = MakeInodeKey(file_id_)}),
+              Status::kWrongSet);
+    EXPECT_EQ(co_await ReadFile(AddOutdatedClient()), "new");
+  }
+};
+
+TEST_F(SimulatedRestoredGrowthTest, SetThatIsRepairedBeforeTheLayoutArrivesClosesItsMovedSlot) {
+  const auto scenario = [&]() -> Task<> {
+    co_await RestoreAndRepairAfterMove();
+    co_await StartAddedSetAndExpectOneOwner();
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+TEST_F(SimulatedRestoredGrowthTest, FailedClaimsDoNotHideAMissedDeparture) {
+  const auto scenario = [&]() -> Task<> {
+    co_await RestoreAndRepairAfterMove();
+    // The gate after five calls of ClaimSlot that the slot's owner has refused.
+    SetRegisters registers(AddOutdatedClient(Role::kAdmin).cluster, 0);
+    EXPECT_TRUE(co_await registers.Update(MakeSlotGateKey(slot_), [](Proposal& proposal) -> Result<> {
+      proposal.Modify().content = SlotGate{.move_id = 5, .other_set_index = 1};
+      return {};
+    }));
+    co_await StartAddedSetAndExpectOneOwner();
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+TEST_F(SimulatedRestoredGrowthTest, KnownIssueRepairedSetRefusesAMovedSlotOnceItHasTheLayout) {
+  const auto scenario = [&]() -> Task<> {
+    co_await RestoreAndRepairAfterMove();
+    for (SimulatedServer* server : GetServers(1)) server->Start();
+    Session& session = AddOutdatedClient();
+    while (true) {
+      const auto map = co_await CallReplica(session.cluster.GetSet(0), 0, GetSlotMapRequest{});
+      if (map && !map->encoded_layout.empty()) break;
+      co_await Sleep(10ms);
+    }
+    const Status status = co_await SendRequest(session, 0, ReadRequest{.key = MakeInodeKey(file_id_)});
+    ExpectBrokenPromise(status != Status::kOk, "a restored server with the layout serves a moved slot");
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
+}
+
+TEST_F(SimulatedRestoredGrowthTest, LaggingReplicaOfAnAdoptedSetStartsNoGateRecovery) {
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    file_id_ = co_await MakeFile({kRootId, "file"}, "old");
+    slot_ = GetSlot(MakeInodeKey(file_id_));
+    co_await BackUpSet(0);
+    co_await RestoreSet(0);
+    co_await RepairSet();
+    Session& session = AddOutdatedClient(Role::kAdmin);
+    const size_t set_index = co_await AddSimulatedSet(session, cluster_);
+    hooks_.fault_branch = "move: delta imported";
+    hooks_.inject_fault = [&] {
+      cluster_.fabric.Block(GetServer(0).host, GetServer(2).host);
+      cluster_.fabric.Block(GetServer(1).host, GetServer(2).host);
+      hooks_.fault_branch = "rolled-back gate found";
+      hooks_.inject_fault = [] { ADD_FAILURE() << "a server has started a gate recovery"; };
+    };
+    co_await MoveSlots(session, {slot_}, set_index);
+    co_await Sleep(1min);
+    const Outcome<SlotMapReply> map = co_await CallReplica(session.cluster.GetSet(0), 2, GetSlotMapRequest{});
+    EXPECT_THAT(map.value().locations, testing::Contains(session.cluster.GetSlotMap().GetLocation(slot_)));
+    cluster_.fabric.Unblock(GetServer(0).host, GetServer(2).host);
+    cluster_.fabric.Unblock(GetServer(1).host, GetServer(2).host);
+    EXPECT_TRUE(co_await WaitForMoves(session));
+    EXPECT_EQ(co_await ReadFile(AddOutdatedClient()), "old");
+  };
+  EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
 // The parameter disables the rule of the test.

@@ -15,6 +15,7 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxConcurrentGateChecks = 128;
+constexpr std::string_view kAwaitsRepairReason = "this set awaits `repair`";
 
 // Each step compares a chosen gate with locations that were known before it was read. A location is a fact
 // about the past, so a gate that contradicts one has been rolled back, also while other moves are running.
@@ -44,14 +45,58 @@ class GateRecovery {
     co_return {};
   }
 
+  // Returns once a chosen gate of the set contradicts the slot map. A replica that only lags gets its gate
+  // from heal during the delay, and then sends no request.
+  Task<> WaitForRolledBackGate() {
+    for (uint64_t checked_version = 0;;) {
+      while (cluster_.GetSlotMap().GetVersion() == checked_version) co_await cluster_.map_changed.Wait();
+      checked_version = cluster_.GetSlotMap().GetVersion();
+      std::vector<SlotLocation> locations = cluster_.GetSlotMap().ListLocations();
+      const auto agrees_with_stored_gate = [this](const SlotLocation& location) {
+        return !Contradicts(context_.replica.gates.Get(location.slot), location);
+      };
+      std::erase_if(locations, agrees_with_stored_gate);
+      co_await context_.scheduler.Sleep(context_.replica.timing.survey_interval);
+      for (const SlotLocation& location : locations) {
+        if (agrees_with_stored_gate(location)) continue;
+        const Result<SlotGate> gate = co_await ReadGate(own_index_, location.slot);
+        if (gate && Contradicts(*gate, location)) co_return;
+        if (gate) continue;
+        checked_version = 0;
+        break;
+      }
+    }
+  }
+
  private:
-  // A replica's map has the locations that its gates prove.
+  // A replica's map has the locations that its gates prove. A server that does not vote, and so refuses the
+  // ping, may have an empty or old disk. Without two voters, all three servers must therefore answer.
   Task<Result<>> FetchSlotMap(size_t set_index) {
-    Call call(cluster_.GetSet(set_index), cluster_.MakeSlotMapRequest());
-    if (!co_await call.GatherQuorum({.initial_count = kReplicaCount}))
+    ReplicaSet& set = cluster_.GetSet(set_index);
+    Call ping(set, PingRequest{});
+    co_await ping.GatherQuorum({.initial_count = kReplicaCount});
+    std::vector<size_t> voter_indexes;
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (ping.GetStatus(index) == Status::kOk) voter_indexes.push_back(index);
+    }
+    const bool has_quorum = voter_indexes.size() >= kQuorumSize;
+    Call call(set, cluster_.MakeSlotMapRequest());
+    const auto has_replied = [&](size_t index) { return call.GetStatus(index) == Status::kOk; };
+    const auto is_sufficient = [&] {
+      return has_quorum ? std::ranges::count_if(voter_indexes, has_replied) >= int{kQuorumSize}
+                        : call.CountStatus(Status::kOk) >= kQuorumSize;
+    };
+    if (!co_await call.Gather({.initial_count = kReplicaCount}, is_sufficient))
       co_return MakeError(EROFS, "set {} has no quorum", set_index);
-    for (const std::optional<SlotMapReply>& reply : call.replies) {
-      if (reply) cluster_.MergeSlotMapReply(*reply);
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (const std::optional<SlotMapReply>& reply = call.replies[index]) {
+        cluster_.MergeSlotMapReply(*reply);
+      } else if (!has_quorum) {
+        const TimePoint deadline = context_.scheduler.GetTime() + cluster_.timing.round_timeout;
+        const auto third_reply = co_await CallReplica(set, index, cluster_.MakeSlotMapRequest(), deadline);
+        if (!third_reply) co_return MakeError(EROFS, "set {} has no quorum", set_index);
+        cluster_.MergeSlotMapReply(*third_reply);
+      }
     }
     co_return {};
   }
@@ -62,10 +107,12 @@ class GateRecovery {
     return !gate.IsForeign() && gate.move_id > gate.arrival_move_id;
   }
 
-  // The slot has left the set since `gate`.
+  // The slot has left the set since `gate`. After `repair`, each failed claim raises the move id of a gate
+  // that has been rolled back, but not the id of its arrival.
   bool HasMissedDeparture(const SlotGate& gate, const SlotLocation& location) const {
-    return location.set_index != own_index_ && gate.state != GateState::kMoved &&
-           gate.move_id <= location.move_id;
+    if (location.set_index == own_index_ || gate.state == GateState::kMoved) return false;
+    return gate.move_id <= location.move_id ||
+           (gate.state == GateState::kOwned && gate.arrival_move_id < location.move_id);
   }
 
   bool HasMissedArrival(const SlotGate& gate, const SlotLocation& location) const {
@@ -75,6 +122,12 @@ class GateRecovery {
   // A further move could get an id that has been used.
   bool HasMissedClaim(const SlotGate& gate, const SlotLocation& location) const {
     return location.set_index == own_index_ && !gate.IsForeign() && gate.move_id < location.move_id;
+  }
+
+  // No move causes this in a chosen gate. A source's gate is still kCommitted when its destination opens.
+  bool Contradicts(const SlotGate& gate, const SlotLocation& location) const {
+    return (gate.state < GateState::kCommitted && HasMissedDeparture(gate, location)) ||
+           HasMissedArrival(gate, location);
   }
 
   bool MayBeOutdated(Slot slot) const {
@@ -88,6 +141,15 @@ class GateRecovery {
     if (set_index == own_index_) return context_.GetOwnRegisters();
     return registers_.try_emplace(set_index, cluster_, set_index, RequestFlags{.is_replication = true})
         .first->second;
+  }
+
+  // Returns the chosen gate.
+  Task<Result<SlotGate>> ReadGate(size_t set_index, Slot slot) {
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                        co_await GetRegisters(set_index).Read(MakeSlotGateKey(slot)));
+    const SlotGate* stored = snapshot->value.FindGate();
+    co_return stored != nullptr ? *stored
+                                : SlotGate::MakeInitial(slot, set_index, cluster_.map.GetInitialSetCount());
   }
 
   // Returns the chosen gate. Writes it in any case, which decides a version that only one replica has, and
@@ -172,12 +234,7 @@ class GateRecovery {
     size_t owner_index = own_index_;
     for (const size_t set_index : cluster_.map.ListRemainingSetIndexes()) {
       if (set_index == own_index_) continue;
-      CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                          co_await GetRegisters(set_index).Read(MakeSlotGateKey(slot)));
-      const SlotGate* stored = snapshot->value.FindGate();
-      const SlotGate gate = stored != nullptr
-                                ? *stored
-                                : SlotGate::MakeInitial(slot, set_index, cluster_.map.GetInitialSetCount());
+      CO_ASSIGN_OR_RETURN(const SlotGate gate, co_await ReadGate(set_index, slot));
       if (const std::optional<SlotLocation> known = gate.FindLocation(slot, set_index))
         cluster_.MergeSlotLocation(*known);
       if (gate.state == GateState::kCommitted && gate.move_id == location.move_id)
@@ -228,10 +285,10 @@ bool HasGrown(HealContext& context) {
          cluster.GetSlotMap().GetVersion() > 0 || !context.replica.gates.GetStored().empty();
 }
 
-Task<> VerifyGates(HealContext& context) {
+Task<> VerifyGates(HealContext& context, std::string_view reason) {
   Replica& replica = context.replica;
   replica.gates.SetUnverified(true);
-  spdlog::info("this set awaits `repair`, so this server serves no slot until it has asked all other sets");
+  spdlog::info("{}, so this server serves no slot until it has asked all other sets", reason);
   for (std::string logged_cause;;) {
     const Result<> result = co_await GateRecovery(context).Run();
     if (result) break;
@@ -252,10 +309,16 @@ Task<> RecoverGates(HealContext& context) {
   // An adopted backup and its configuration may precede the first layout, which the other sets have.
   if (awaits_repair() && !HasGrown(context) && !metadata.adoptions.empty() &&
       context.GetCluster().GetSetCount() > 1)
-    co_await VerifyGates(context);
+    co_await VerifyGates(context, kAwaitsRepairReason);
   // If they have all been restored too, only an added set can reveal it.
   while (awaits_repair() && !HasGrown(context)) co_await context.GetCluster().map_changed.Wait();
-  if (awaits_repair()) co_await VerifyGates(context);
+  if (awaits_repair()) co_await VerifyGates(context, kAwaitsRepairReason);
+  // That can happen after `repair`. Only an adoption can return a store to a time before the first layout.
+  while (!metadata.adoptions.empty()) {
+    co_await GateRecovery(context).WaitForRolledBackGate();
+    CountBranch("rolled-back gate found");
+    co_await VerifyGates(context, "a gate of this set has been rolled back");
+  }
 }
 
 }  // namespace mendfs
