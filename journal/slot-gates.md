@@ -66,7 +66,7 @@ A review found that the gates were then never compared, so a slot kept two owner
 | **In a set that has ever been adopted, wait 1 s for heal, read the chosen gate, and recover if that contradicts the location.** | Chosen. A set without an adoption runs none of it. In an adopted one, only a replica that lags for over 1 s sends a read. |
 
 Without the repair mark the set's mover runs, and each claim that the true owner refuses raises the gate's move id above that of the location. An owned gate is therefore compared by the id of its arrival.
-The plain test passed without that rule, so a second one writes such a gate.
+Whether the claims overtake the location depends on the schedule: the first version of the test passed without that rule, and the final one fails. A second test writes such a gate, and fails without the rule too.
 
 **Open bug.** The set serves from the layout's arrival until 1 to 2 s after that of the locations. Its mover also runs in that time. From the code, not reproduced: if the slot's target is a third set, that set accepts the claim and
 the old copy. A fix must stop the set when its first layout proves that it has missed earlier ones, and must not stop it at an ordinary first `set add`.
