@@ -19,7 +19,7 @@ RECOVERY_SECONDS = 2
 
 @dataclass
 class Fault:
-    """docs/verification.md defines the kinds. `clients` holds recorder ids; empty means all."""
+    """docs/promise-check.md defines the kinds. `clients` holds recorder ids; empty means all."""
 
     kind: str
     start: float
