@@ -105,6 +105,26 @@ class SlotGateTest : public testing::Test, public SimulatedStore {
   std::optional<Process> process;
 };
 
+TEST_F(SlotGateTest, ReturningSlotMarksItsShardsForPublicationAgain) {
+  const Key entry_key = MakeEntryKey(kFileId, "frame");
+  const Key guard_key = GetGuardKey(entry_key);
+  const Value entry{Entry{.link = Link{kFileId + 1, {1, 1}, S_IFREG}, .change_time = 1, .change_clock = 1}};
+  const auto is_marked = [&] { return store->Get(Table::kChangedShards, guard_key).has_value(); };
+  LearnValue(guard_key, {Guard{}});
+  LearnValue(entry_key, entry);
+  ASSERT_TRUE(is_marked());
+  // The publisher drops the marks of a slot that has left.
+  LearnGate(kMoved, GetSlot(entry_key));
+  ChangedShards& marks = GetReplica().records.GetChangedShards();
+  marks.StartPublication(guard_key);
+  marks.FinishPublication(guard_key);
+  ASSERT_FALSE(is_marked());
+  LearnGate(kImporting, GetSlot(entry_key));
+  LearnValue(entry_key, entry);
+  EXPECT_TRUE(is_marked());
+  EXPECT_EQ(GetReplica().records.LoadShard(guard_key).recent.changes.size(), 1);
+}
+
 TEST_F(SlotGateTest, EachStateAdmitsItsRequests) {
   const SlotGates& gates = GetReplica().gates;
   EXPECT_EQ(gates.CheckSlot(kSlot, {}), Status::kOk);

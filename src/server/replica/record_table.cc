@@ -258,13 +258,14 @@ void RecordTable::UpdateShardForEntry(const Key& key, const ValueTraits& previou
                                       const ValueTraits& current) {
   const int outgoing_change =
       static_cast<int>(current.IsOutgoing(key)) - static_cast<int>(previous.IsOutgoing(key));
-  if (outgoing_change == 0 && current.entry_clock == previous.entry_clock &&
-      current.entry_time <= previous.entry_time)
-    return;
+  // A slot that returns may meet its old records, whose marks were dropped unpublished when it left.
+  const bool is_new_change =
+      current.entry_clock != previous.entry_clock ||
+      (current.entry_clock != 0 && gates_.GetState(GetSlot(key)) == GateState::kImporting);
+  if (outgoing_change == 0 && !is_new_change && current.entry_time <= previous.entry_time) return;
   const Key guard_key = GetGuardKey(key);
   // A learner copies the marks of its peers instead.
-  if (identity_.GetState() != ReplicaState::kRebuilding && current.entry_clock != previous.entry_clock)
-    changed_shards_.Mark(guard_key);
+  if (identity_.GetState() != ReplicaState::kRebuilding && is_new_change) changed_shards_.Mark(guard_key);
   UpdateShard(guard_key, [&](ShardSummary& shard) {
     // The clock decreases if the previous value was never chosen, or was a tombstone that the peers dropped.
     if (current.entry_clock < previous.entry_clock && !previous.is_tombstone)
