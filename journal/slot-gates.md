@@ -68,8 +68,8 @@ A review found that the gates were then never compared, so a slot kept two owner
 Without the repair mark the set's mover runs, and each claim that the true owner refuses raises the gate's move id above that of the location. An owned gate is therefore compared by the id of its arrival.
 Whether the claims overtake the location depends on the schedule: the first version of the test passed without that rule, and the final one fails. A second test writes such a gate, and fails without the rule too.
 
-**Open bug.** The set serves from the layout's arrival until 1 to 2 s after that of the locations. Its mover also runs in that time. From the code, not reproduced: if the slot's target is a third set, that set accepts the claim and
-the old copy. A fix must stop the set when its first layout proves that it has missed earlier ones, and must not stop it at an ordinary first `set add`.
+With that alone, the set served from the layout's arrival until 1 to 2 s after that of the locations, and its mover could have given an old copy to a third set. So an adopted set also recovers at once if it first learns of a set
+that is no longer joining. An ordinary `set add` announces the joining set first, and stops no server that gets that layout. The mover starts no move while the gates are unverified; that rule has no test of its own.
 
 ### Which servers confirm a slot map
 

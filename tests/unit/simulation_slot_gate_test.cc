@@ -9,7 +9,6 @@
 #include "simulation/slot_moves.h"
 #include "tools/admin/fsck.h"
 #include "tools/admin/repair_tree.h"
-#include "unit/known_issues.h"
 #include "unit/offline_commands.h"
 #include "unit/simulation_fixture.h"
 
@@ -415,7 +414,7 @@ TEST_F(SimulatedRestoredGrowthTest, FailedClaimsDoNotHideAMissedDeparture) {
   EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }
 
-TEST_F(SimulatedRestoredGrowthTest, KnownIssueRepairedSetRefusesAMovedSlotOnceItHasTheLayout) {
+TEST_F(SimulatedRestoredGrowthTest, RepairedSetRefusesAMovedSlotOnceItHasTheLayout) {
   const auto scenario = [&]() -> Task<> {
     co_await RestoreAndRepairAfterMove();
     for (SimulatedServer* server : GetServers(1)) server->Start();
@@ -426,7 +425,7 @@ TEST_F(SimulatedRestoredGrowthTest, KnownIssueRepairedSetRefusesAMovedSlotOnceIt
       co_await Sleep(10ms);
     }
     const Status status = co_await SendRequest(session, 0, ReadRequest{.key = MakeInodeKey(file_id_)});
-    ExpectBrokenPromise(status != Status::kOk, "a restored server with the layout serves a moved slot");
+    EXPECT_NE(status, Status::kOk);
   };
   EXPECT_TRUE(simulation_.Run(scenario(), 1h));
 }

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "client/health/pending_repair.h"
+#include "cluster/layout.h"
 #include "rpc/call.h"
 #include "server/replica/counter_margin.h"
 
@@ -46,16 +48,21 @@ class GateRecovery {
   }
 
   // Returns once a chosen gate of the set contradicts the slot map. A replica that only lags gets its gate
-  // from heal during the delay, and then sends no request.
-  Task<> WaitForRolledBackGate() {
-    for (uint64_t checked_version = 0;;) {
-      while (cluster_.GetSlotMap().GetVersion() == checked_version) co_await cluster_.map_changed.Wait();
+  // from heal during the delay, and then sends no request. Returns at once if a set beyond `known_set_count`
+  // may own slots already, because the layout can precede the slot map.
+  Task<> WaitForRolledBackGate(size_t& known_set_count) {
+    for (uint64_t checked_version = 0; !HasMissedJoiningSet(known_set_count);) {
+      if (cluster_.GetSlotMap().GetVersion() == checked_version) {
+        co_await cluster_.map_changed.Wait();
+        continue;
+      }
       checked_version = cluster_.GetSlotMap().GetVersion();
       std::vector<SlotLocation> locations = cluster_.GetSlotMap().ListLocations();
       const auto agrees_with_stored_gate = [this](const SlotLocation& location) {
         return !Contradicts(context_.replica.gates.Get(location.slot), location);
       };
       std::erase_if(locations, agrees_with_stored_gate);
+      if (locations.empty()) continue;
       co_await context_.scheduler.Sleep(context_.replica.timing.survey_interval);
       for (const SlotLocation& location : locations) {
         if (agrees_with_stored_gate(location)) continue;
@@ -69,6 +76,15 @@ class GateRecovery {
   }
 
  private:
+  // An ordinary `set add` announces each set while it is joining. Updates `known_set_count`.
+  bool HasMissedJoiningSet(size_t& known_set_count) const {
+    for (size_t index = std::exchange(known_set_count, cluster_.GetSetCount()); index < known_set_count;
+         ++index) {
+      if (cluster_.map.GetLayout().GetSetState(index) != SetState::kJoining) return true;
+    }
+    return false;
+  }
+
   // A replica's map has the locations that its gates prove. A server that does not vote, and so refuses the
   // ping, may have an empty or old disk. Without two voters, all three servers must therefore answer.
   Task<Result<>> FetchSlotMap(size_t set_index) {
@@ -306,6 +322,7 @@ Task<> RecoverGates(HealContext& context) {
   const ReplicaMetadata& metadata = context.replica.identity.GetMetadata();
   const auto awaits_repair = [&] { return metadata.needs_repair_mark || AwaitsRepair(metadata.membership); };
   if (!IsEnabled(SafetyRule::kRecoveredSetChecksGates)) co_return;
+  size_t known_set_count = context.GetCluster().GetSetCount();
   // An adopted backup and its configuration may precede the first layout, which the other sets have.
   if (awaits_repair() && !HasGrown(context) && !metadata.adoptions.empty() &&
       context.GetCluster().GetSetCount() > 1)
@@ -315,9 +332,9 @@ Task<> RecoverGates(HealContext& context) {
   if (awaits_repair()) co_await VerifyGates(context, kAwaitsRepairReason);
   // That can happen after `repair`. Only an adoption can return a store to a time before the first layout.
   while (!metadata.adoptions.empty()) {
-    co_await GateRecovery(context).WaitForRolledBackGate();
+    co_await GateRecovery(context).WaitForRolledBackGate(known_set_count);
     CountBranch("rolled-back gate found");
-    co_await VerifyGates(context, "a gate of this set has been rolled back");
+    co_await VerifyGates(context, "a gate of this set may have been rolled back");
   }
 }
 

@@ -2,7 +2,7 @@
 // owners or none. A replica that starts while its set awaits `repair` therefore serves no slot of a grown
 // cluster until it has compared the set's gates with the slot maps of all other sets. After an adoption it
 // does so in any cluster, because a backup may precede the growth, and again whenever its slot map
-// shows that a gate has been rolled back.
+// or layout shows that a gate may have been rolled back.
 #pragma once
 
 #include "server/heal/heal_context.h"

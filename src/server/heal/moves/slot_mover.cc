@@ -110,6 +110,7 @@ Task<> SlotMover::CancelImports() {
 
 bool SlotMover::MayStartMove(Slot slot) {
   if (!slots_to_move_.contains(slot) || running_moves_.contains(slot)) return false;
+  if (context_.heal.replica.gates.AreUnverified()) return false;
   const SlotGate gate = context_.heal.replica.gates.Get(slot);
   const auto failure = failures_.find(slot);
   return gate.state == GateState::kOwned && !gate.keeps_orphans &&
