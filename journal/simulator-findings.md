@@ -77,3 +77,13 @@ At `4cee4ac`, 5 of 760,000 seeds from 400000000 on failed, and none of 20,000 wi
 | 400256082, 400455226, 400665575 | A directory's link count was wrong or unknown. | fixed: it is always 1 |
 | 400514683 | A server with a damaged index took back a deleted record. | fixed |
 | 400340337 | The final `fsck` ran beside the restoration of a lost key, and reported its unfinished change. The replicas agreed just afterwards. | fixed: `fsck` also waits for the digests before a repair |
+
+## The search of `4b296ea6`
+
+| mode | first seeds | count | failed |
+|---|---|---|---|
+| plain | 900000000, 900025000, 900050000, 900075000 and 901000000 | 92,000 | 0 |
+| `--moves` | 920000000, 920050000 and 920100000 | 25,500 | 2: [a returning slot](bugs/returning-slot-loses-summary.md), fixed |
+
+The targets were 100,000 and 200,000. On a busy machine a seed took about 0.2 s, or 0.3 s with moves, and the search ended after 66 minutes. It precedes the
+[check of late labels](projects-labels.md#late-names), which changes the schedules of slow and abandoned calls. With that check, at `3e56350c`, none of 2,000 seeds from 931000000 failed with `--project`.

@@ -42,6 +42,7 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A read of the shards lost a stamp that the cache evicted](shard-read-loses-evicted-stamp.md)
 - [Directory attributes froze while a working set's servers reached no peer](summaries-stop-without-server-links.md)
 - [A directory's inode kept the summary of an open rename](summary-of-open-rename.md)
+- [A directory's times lacked a change after its slot had moved away and back](returning-slot-loses-summary.md)
 - [Three different lists of changes were published for ever](three-different-summaries.md)
 - [Unsettled renames hid an rmdir from its directory's times](unsettled-renames-overtake-rmdir.md)
 
