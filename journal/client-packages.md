@@ -23,7 +23,7 @@ Only the last was built. It is position-independent, so it keeps address randomi
 - **xxHash's archive** lacks the selection of vector instructions. Forwarding to the SSE2 code gave 7.8 GB/s instead of 26.9, which is 9% of a core at 1 GB/s. An AVX2 object gives 24.8.
 - **`fusermount3`** is the host's, and only users other than root need it. Version 3.10 works with libfuse 3.14.
 
-Following the manual on an older system found that its `mount --mkdir` needs util-linux 2.38. Rocky 9 has 2.37. [verification.md](../docs/verification.md#static-client) lists the runs.
+Following the manual on an older system found that its `mount --mkdir` needs util-linux 2.38. Rocky 9 has 2.37. [Another entry](verification-runs.md#static-client) lists the runs.
 
 ## subdirectory
 

@@ -186,7 +186,7 @@ The only complete measure for mappings is to refuse shared ones, as Linux 6.1 do
 
 The tests of the fixes to pages ran only in part under emulation, on an overloaded machine. On Linux 6.12, 9 passed and 2 failed; on 6.1, 12 passed and 2 ended with an error.
 Both runs were stopped before they printed the causes. Those four tests passed when run alone on a later commit, so timeouts are likely, but that is unconfirmed.
-A later run, with its failures, is in `docs/verification.md`.
+A later run, with its failures, is in [another entry](verification-runs.md#the-mount).
 
 `test_exit_with_locks_on_many_mapped_files_blocks_nothing` had exceeded its 120 s twice on Linux 6.12. A third run, of d216006, sampled the kernel stacks every 17 s.
 Each sample showed a later step of the test, with the mount and the three servers busy, and it passed in 103 s. So the emulator's speed explains the timeouts.
