@@ -162,6 +162,7 @@ To follow the design from its start, read [registers](register-protocol.md), [na
 - [The design of the simulator](simulator.md)
 - [Tests that were weaker than the documents](stricter-tests.md)
 - [The studio's month in the simulator](studio-month.md)
+- [Runs of the promise check and of outside test suites](verification-runs.md)
 
 ## Open bugs and releases
 

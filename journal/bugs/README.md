@@ -39,10 +39,10 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A directory's link count was 1 around a short outage](link-count-unknown-in-a-short-outage.md)
 - [A client's own change left its directory's attributes in a long outage](own-change-expires-in-outage.md)
 - [Beside a partition between two servers, path walks scanned a whole directory](partition-makes-stat-scan.md)
+- [A directory's times lacked a change after its slot had moved away and back](returning-slot-loses-summary.md)
 - [A read of the shards lost a stamp that the cache evicted](shard-read-loses-evicted-stamp.md)
 - [Directory attributes froze while a working set's servers reached no peer](summaries-stop-without-server-links.md)
 - [A directory's inode kept the summary of an open rename](summary-of-open-rename.md)
-- [A directory's times lacked a change after its slot had moved away and back](returning-slot-loses-summary.md)
 - [Three different lists of changes were published for ever](three-different-summaries.md)
 - [Unsettled renames hid an rmdir from its directory's times](unsettled-renames-overtake-rmdir.md)
 
