@@ -144,6 +144,7 @@ To follow the design from its start, read [registers](register-protocol.md), [na
 - [Small frames through a mount](mount-speed.md)
 - [The CPU cost of a small publish](publish-cpu.md)
 - [The rest of a render night](render-night.md)
+- [Earlier runs on many machines](scale-runs.md)
 - [Scaling to 4,000 clients](scale.md)
 - [Fewer round trips for small files](small-files.md)
 - [Where the time goes](where-the-time-goes.md)

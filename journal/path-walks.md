@@ -66,3 +66,21 @@ The first farm is larger than the machine: its servers use 20 cores, and the off
 ## At full size
 
 **The question.** With 4,000 mounts, does the farm still stop when a server of the root's set reboots? One machine cannot tell, because its cores bind first, and its packet limit is an assumption.
+
+**The answer: it slowed to a fifth, and did not stop.** The [machines and faults](where-the-time-goes.md#after-the-change-of-path-walks) were the same for both builds, which differ only in this change. All mounts restarted between the runs, in the order after, before.
+
+| 200 frames on each mount, with a reboot and a dead disk | before | after |
+|---|---|---|
+| **frames in the worst second**, until half of the mounts had finished | **700; 32,000; 100** | **9,500; 8,300; 35,800** |
+| seconds with under 6,000 frames | 3; 0; 4 | 0; 0; 0 |
+| a frame's mean wait for `getattr`, ms | 41; 1; 23 | 9; 2; 1 |
+| a frame's p99, ms | 1,445; 282; 553 | 661; 723; 358 |
+| slowest call, s | 9.4; 0.7; 9.0 | 8.1; 7.0; 2.2 |
+| until 50% had finished, s | 28.6; 17.1; 21.2 | 22.7; 21.2; 16.8 |
+| until all had, s | 52.4; 33.7; 36.6 | 46.9; 39.8; 57.0 |
+| without faults, 50 frames: until 50% had finished, s | 4.9; 5.1; 4.4 | 5.0; 5.1; 4.7 |
+| the same: until all had, s | 12.0; 8.3; 8.5 | 11.7; 15.7; 11.4 |
+
+Three runs each are little evidence, because a stall needs a machine that is slow at that moment, and one run of each build had none. The stalls of the old build were in `getattr`, as predicted. But the root's other two machines answered
+pings within 25 ms during both, so **any slow set could stop the farm**, and the reboot was only one cause. The only run with a round trip of 390 ms to one of them is the first of the new build.
+The durations overlap, and the last mounts finished later with the new build in five of six pairs. That time follows the stolen time of their machines (correlation 0.83 to 0.92), but a cost of the change is not excluded.

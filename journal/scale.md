@@ -1,6 +1,6 @@
 # Scaling to 4,000 clients
 
-docs/scale.md has the final figures and the hardware. Unless stated, each number here is one run.
+[Earlier runs](scale-runs.md) has the final figures and the hardware. Unless stated, each number here is one run.
 
 ## One machine
 
@@ -85,7 +85,7 @@ session publishes only once in 1.6 s, and its client machines were close to thei
 
 A budget of 960 cores for ten minutes put the clients on the servers' machines, so each tunnel carried both sides. I expected a peak
 of 85,000/s from a rehearsal on six machines, and got 62,000: with 239 peers a machine counted 1.7 times the TCP segments that it did with
-11, for the same requests. That series is in docs/scale.md. It began with the previous code, on the same machines:
+11, for the same requests. That series is in [the earlier runs](scale-runs.md). It began with the previous code, on the same machines:
 
 | closed loop, 100 shared directories, no races | publishes/s | p50, p99 in ms | over time |
 |---|---|---|---|

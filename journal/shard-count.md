@@ -23,7 +23,7 @@ These counts include a prepare round for each new guard, which the creator now u
 Shards are consecutive slots, so the share is `1 / min(shards, sets)` at any cluster size. The shards of a call are handled in
 parallel, and mkdir creates its guards after it returns, so latency grows far more slowly than the request count.
 
-On 240 idle machines (docs/scale.md), the median of 15 calls on an empty directory through the library, in ms:
+On 240 idle machines ([earlier runs](scale-runs.md)), the median of 15 calls on an empty directory through the library, in ms:
 
 | shards | mkdir and the first stat | readdir | rmdir | one directory for 4,000 clients, publishes/s |
 |---|---|---|---|---|

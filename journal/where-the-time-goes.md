@@ -7,6 +7,8 @@ When 4,000 mounts publish frames on 240 servers, how far is the job from the lim
 
 ## The answer
 
+[The last section](#after-the-change-of-path-walks) has the latest run. The others describe the one before it.
+
 **Small frames take 8.7 times their limit, and 13 times with a reboot and a dead disk. Frames of 8 MiB take 1.2 times.** No call failed. Up to the 90%, the clients wait for the few sets on which every path depends,
 and for server machines that are busy with messages. The tail is slower client machines. During the reboot of a server of the root's set, **the whole farm fell from 44,000 frames a second to 600**.
 
@@ -90,3 +92,36 @@ The hot, large and pieced frames were read back only on the earlier cluster. At 
    (`sched_yield`, `epoll_wait`). `mount_polling = false` was not measured here.
 
 Large frames are within twice their limit, and pieces nearly so at the 90%.
+
+## After the change of path walks
+
+Commit `0f9c29de`, with [path walks that read no shard](path-walks.md), ran on another cluster of the same size. A round trip took 2.3 ms, and the network carried 454,000 empty rounds a second. Its bandwidth was not measured again.
+About 5 s into the second column's job, a machine of sets 0 and 40 was cut off and lost its power, and its servers voted again after 21 to 24 s. A server of set 62 lost its disk meanwhile.
+The first, second and last columns had three runs, which [the manual](../docs/scale.md) lists. This table has the last run of the first and last columns, and the slowest at 50% of the second.
+
+| | small frames | the same, with a reboot and a dead disk | one hot directory | frames of 8 MiB | frames of 1.25 MiB in pieces | job start |
+|---|---|---|---|---|---|---|
+| **time** | **11.4** | **46.9** | **6.3** | **4.6** | **4.7** | **2.3** |
+| **limit** | 1.32 | 5.3 | 0.53 | 4.6, at the earlier bandwidth | 1.43 | 0.053 |
+| time over limit; at the 90% | 8.6; 4.6 | 8.9; 5.3 | 12; 7.9 | 1.0; 0.8 | 3.3; 1.8 | 44; 35 |
+| first create | 0.53; 0.91; 2.96 | 0.21; 0.44; 0.92 | 0.53; 3.00; 3.69 | 0.42; 0.80; 1.69 | 0.19; 0.28; 0.79 | |
+| its rename | 0.57; 0.99; 3.23 | 0.25; 0.50; 1.24 | 0.57; 3.32; 3.76 | 3.14; 3.74; 4.63 | 1.76; 2.64; 4.66 | |
+| all frames | 4.7; 6.1; 11.4 | 22.7; 27.8; 46.9 | 3.3; 4.2; 6.3 | 3.1; 3.7; 4.6 | 1.8; 2.6; 4.7 | 1.4; 1.9; 2.3 |
+| `open` with `O_CREAT` | 25; 537 | 29; 324 | 15; 2,516 | 234; 701 | 174; 391 | |
+| `write` | 12; 67 | 13; 73 | 7; 44 | 250; 944 | 9; 32 | |
+| `rename` | 26; 196 | 32; 344 | 15; 1,489 | 291; 926 | 47; 169 | |
+| slowest call, s | 3.0 | 8.1 | 3.7 | 3.2 | 0.7 | |
+| requests for a frame; of those, background | 32; 13 | 36; 19 | 36; 15 | 273; 183 | 652; 112 | 180; 88 |
+| server machines, %: computing; sending; waiting for disk; stolen; idle | 20; 25; 7; 7; 28 | 19; 25; 7; 11; 27 | 19; 21; 5; 7; 38 | 18; 25; 6; 7; 31 | 19; 22; 6; 7; 35 | 15; 14; 2; 7; 54 |
+| client machines, %: computing; sending; stolen; idle | 32; 13; 11; 39 | 32; 13; 10; 39 | 25; 10; 8; 53 | 19; 13; 8; 54 | 24; 11; 8; 50 | 13; 7; 9; 67 |
+| a frame waits, ms: lookups; `getattr`; create; writes; rename | **45**; 1; 16; 15; 16 | **47**; 9; 18; 17; 19 | **83**; 31; 16; 10; 11 | 424; 44; 31; **2,210**; 61 | 146; 47; 11; **1,609**; 15 | **1,335**; 100; 7; 6; 6 |
+| correlation of a machine's time with its stolen time | 0.92 | 0.83 | 0.59 | 0.69 | 0.91 | −0.15 |
+
+Here "sending" counts only the running time of the tunnel and of the kernel's threads, and up to 14% of a machine is in no share. It may not be comparable with the first table.
+
+No call failed in either build. Other machines read back all raced frames of the last small run and of the next four columns, and 5% of their others. `heal wait` passed, and `fsck` found no problem in 5,884,402 files.
+After one of the simultaneous restarts of all mounts, `status` reported one machine as unreachable for 2,089 of them, and was healthy some seconds later. The hot directory's job was the first after such a restart, and stalled for 2 s, which was not traced.
+
+**What stands in the way now.** Of the list above, the second item is fixed for calls other than `stat`. Lookups are half of a small frame's time, and the last tenth of the mounts doubles the job.
+The job start took 1.9 to 3.3 s in six runs of both builds, with 38 to 67 requests for each mount's lookups. That is 150,000 to 270,000 requests, many of them for the sets of three new names, whose machines receive 25,000 to 45,000 packets a second.
+So fan-in can explain it, and the simulator shows [no regression](path-walks.md#wrong-guesses-and-what-stays).
