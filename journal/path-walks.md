@@ -82,5 +82,5 @@ The first farm is larger than the machine: its servers use 20 cores, and the off
 | the same: until all had, s | 12.0; 8.3; 8.5 | 11.7; 15.7; 11.4 |
 
 Three runs each are little evidence, because a stall needs a machine that is slow at that moment, and one run of each build had none. The stalls of the old build were in `getattr`, as predicted. But the root's other two machines answered
-pings within 25 ms during both, so **any slow set could stop the farm**, and the reboot was only one cause. The only run with a round trip of 390 ms to one of them is the first of the new build.
-The durations overlap, and the last mounts finished later with the new build in five of six pairs. That time follows the stolen time of their machines (correlation 0.83 to 0.92), but a cost of the change is not excluded.
+pings in a median of under 25 ms during both, so **any slow set could stop the farm**, and the reboot was only one cause. The only run with a round trip of 390 ms to one of them is the first of the new build.
+The durations overlap, and the last mounts finished later with the new build in four of six pairs. That time follows the stolen time of their machines (correlation 0.83 to 0.92), but a cost of the change is not excluded.

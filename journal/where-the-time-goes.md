@@ -96,7 +96,7 @@ Large frames are within twice their limit, and pieces nearly so at the 90%.
 ## After the change of path walks
 
 Commit `0f9c29de`, with [path walks that read no shard](path-walks.md), ran on another cluster of the same size. A round trip took 2.3 ms, and the network carried 454,000 empty rounds a second. Its bandwidth was not measured again.
-About 5 s into the second column's job, a machine of sets 0 and 40 was cut off and lost its power, and its servers voted again after 21 to 24 s. A server of set 62 lost its disk meanwhile.
+About 5 s into the second column's job, a machine of sets 0 and 40 was cut off and lost its power, and its servers voted again at 21 to 24 s. A server of set 62 lost its disk meanwhile.
 The first, second and last columns had three runs, which [the manual](../docs/scale.md) lists. This table has the last run of the first and last columns, and the slowest at 50% of the second.
 
 | | small frames | the same, with a reboot and a dead disk | one hot directory | frames of 8 MiB | frames of 1.25 MiB in pieces | job start |
