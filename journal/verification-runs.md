@@ -193,8 +193,8 @@ One mount wrote files of 100 kB into projects with a limit of 2 MB, four project
 | a set is added and one is drained | before `81aac182` | 0 | |
 | both | the same | 1 | 24 |
 
-Restarts of a single set's server at a fixed point of the fill gave none in 45 trials. The cause is not proven. `MeasureAllowance` replaces the client's allowance with a count from one replica, which may lag by a second, and so lack the client's own writes.
-It also counts a set that does not answer within a second as empty, but that would admit about 40 files, and the first case took 0.9 s in all. Taking the largest count of a set's replies has not been tried.
+Restarts of a single set's server at a fixed point of the fill gave none in 45 trials. These runs did not prove a cause. `MeasureAllowance` replaces the client's allowance with a count from one replica, which may lag by a second, and so lack the client's own writes.
+It also counts a set that does not answer within a second as empty, but that would admit about 40 files, and the first case took 0.9 s in all. [Both causes were later reproduced and fixed](bugs/quota-exceeded-during-restarts.md).
 
 ### A late refusal during a move
 

@@ -221,6 +221,7 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A disk that had lost confirmed writes voted with its old state](lost-writes-beside-lagging-peer.md)
 - [A backup that rsync restored over the directory voted](partial-restore-not-detected.md)
 - [The page cache was the only evidence of a detached disk](rollback-in-the-same-boot.md)
+- [One client exceeded a quota while servers restarted](quota-exceeded-during-restarts.md)
 - [`format server` by root disabled the volatile watermark](root-blocks-volatile-watermark.md)
 - [After a power cut, an intact server never voted](starting-server-refuses-blobs.md)
 - [The tests left their volatile watermarks in /dev/shm](tests-leave-volatile-watermarks.md)

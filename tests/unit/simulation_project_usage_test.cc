@@ -232,6 +232,140 @@ TEST_F(OneSetUsageTest, PublishSendsNoFurtherRequestInAProject) {
   RunScenario(scenario());
 }
 
+// The worker's measurements meet replicas that lack its acknowledged writes, or that have no counts.
+class QuotaFaultTest : public OneSetUsageTest {
+ protected:
+  static constexpr size_t kFileBytes = 1000;
+
+  // Returns how many files were admitted before EDQUOT.
+  Task<int> PublishFiles(FileId project_id, int max_file_count) {
+    for (int count = 0; count < max_file_count; ++count) {
+      const Location location{project_id, std::to_string(next_file_index_++)};
+      const Result<Attributes> file =
+          co_await Publish(worker_.GetSession(), location, std::string(kFileBytes, 'x'));
+      if (HasErrorCode(file, EDQUOT)) co_return count;
+      ExpectValue(file);
+    }
+    co_return max_file_count;
+  }
+
+  Task<FileId> AddCountedProject(ProjectChanges changes) {
+    const FileId project_id = co_await AddProject("/show", changes);
+    co_await Sleep(3s);
+    co_return project_id;
+  }
+
+  // Without links between the servers there is no repair.
+  void SetRepairBlocked(bool is_blocked) {
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      for (size_t peer_index = 0; peer_index < kReplicaCount; ++peer_index) {
+        if (index != peer_index) SetBlocked(GetServer(index).host, peer_index, is_blocked);
+      }
+    }
+  }
+
+  void SetBlocked(const SimulatedHost& host, size_t server_index, bool is_blocked) {
+    if (is_blocked) cluster_.fabric.Block(host, GetServer(server_index).host);
+    if (!is_blocked) cluster_.fabric.Unblock(host, GetServer(server_index).host);
+  }
+
+  Task<> UnblockRepairAfter(Duration delay) {
+    co_await Sleep(delay);
+    SetRepairBlocked(false);
+  }
+
+  Task<> PublishWithoutReplica(FileId project_id, int file_count, size_t replica_index) {
+    SetBlocked(worker_.host, replica_index, true);
+    EXPECT_EQ(co_await PublishFiles(project_id, file_count), file_count);
+    co_await Sleep(100ms);
+    // Drops the blocked requests.
+    cluster_.fabric.ForgetConnections(worker_.host);
+    cluster_.fabric.ResetConnections(worker_.host);
+    SetBlocked(worker_.host, replica_index, false);
+    co_await Sleep(300ms);
+  }
+
+  // Each replica misses `file_count` files, which the two others acknowledge.
+  Task<> PublishWithoutEachReplica(FileId project_id, int file_count) {
+    SetRepairBlocked(true);
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      co_await PublishWithoutReplica(project_id, file_count, index);
+  }
+
+  int next_file_index_ = 0;
+};
+
+TEST_F(QuotaFaultTest, LaggingReplicaDoesNotRaiseTheAllowance) {
+  const auto scenario = [&]() -> Task<> {
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      const FileId project_id =
+          co_await AddProject(fmt::format("/show{}", index), {.max_bytes = 16 * kFileBytes});
+      co_await Sleep(3s);
+      SetRepairBlocked(true);
+      co_await PublishWithoutReplica(project_id, 8, index);
+      TaskGroup repairs(client_.host);
+      repairs.Spawn(UnblockRepairAfter(3s));
+      EXPECT_EQ(co_await PublishFiles(project_id, 100), 8);
+      co_await repairs.WaitForAll();
+      EXPECT_TRUE(co_await WaitForHeal(session_));
+    }
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(QuotaFaultTest, SetWithoutCurrentCountsDoesNotCountAsEmpty) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId project_id = co_await AddCountedProject({.max_bytes = 16 * kFileBytes});
+    co_await PublishWithoutEachReplica(project_id, 4);
+    // Every replica then lags by more than Timing::max_backlog_age.
+    co_await Sleep(6s);
+    TaskGroup repairs(client_.host);
+    repairs.Spawn(UnblockRepairAfter(5s));
+    EXPECT_EQ(co_await PublishFiles(project_id, 100), 4);
+    co_await repairs.WaitForAll();
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(QuotaFaultTest, MeasurementWithoutCurrentCountsEndsWithEbusy) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId project_id = co_await AddCountedProject({.max_bytes = 12 * kFileBytes});
+    co_await PublishWithoutEachReplica(project_id, 4);
+    EXPECT_TRUE(HasErrorCode(co_await Publish(worker_.GetSession(), {project_id, "frame"}, "x"), EBUSY));
+    SetRepairBlocked(false);
+    EXPECT_EQ(co_await PublishFiles(project_id, 100), 0);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(QuotaFaultTest, WriterFarBelowTheLimitDoesNotWaitForRepair) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId project_id = co_await AddCountedProject({.max_bytes = 32 * kFileBytes});
+    co_await PublishWithoutEachReplica(project_id, 1);
+    for (int index = 0; index < 100; ++index) {
+      const TimePoint start_time = session_.scheduler.GetTime();
+      ExpectSuccess(co_await WriteAndRename(worker_.GetSession(), "/show/frame", kFileBytes));
+      EXPECT_LT(session_.scheduler.GetTime() - start_time, 500ms);
+    }
+    EXPECT_GE(hooks_.branch_counts["client measures its quota"], 3);
+    SetRepairBlocked(false);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(QuotaFaultTest, SetWithoutQuorumDelaysAMeasurementOnlyBriefly) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId project_id = co_await AddCountedProject({.max_bytes = kFileBytes});
+    for (const size_t index : {0, 1}) GetServer(index).Crash(CrashType::kProcess);
+    const TimePoint start_time = session_.scheduler.GetTime();
+    const ClusterUsage usage = co_await FetchUsage(session_, {project_id}, 20s, UsageAccuracy::kCurrent);
+    EXPECT_TRUE(HasErrorCode(usage.result, EROFS));
+    EXPECT_LT(session_.scheduler.GetTime() - start_time, 2s);
+    for (const size_t index : {0, 1}) GetServer(index).Start();
+  };
+  RunScenario(scenario());
+}
+
 // The parameter disables the rule that the test is about.
 class UsageRuleTest : public testing::TestWithParam<bool>, public UsageRun {
  protected:

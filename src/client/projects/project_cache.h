@@ -33,6 +33,8 @@ struct CachedProject {
   QuotaAllowance measured_allowance;
   TimePoint measurement_time = TimePoint::min();
   bool is_measuring = false;
+  QuotaAllowance concurrent_charges;  // Admitted during the running measurement, which may omit them.
+  Result<> measurement_result;
   Signal measured;
 };
 

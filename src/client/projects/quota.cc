@@ -24,24 +24,49 @@ Task<> RefreshProject(Session& session, FileId project_id, CachedProject& projec
   project.is_refreshing = false;
 }
 
-// A set that does not answer counts as empty, so an outage refuses nothing.
-Task<> MeasureAllowance(Session& session, QuotaCharge charge, CachedProject& project) {
-  CountBranch("client measures its quota");
-  project.is_measuring = true;
+// A set without a quorum counts as empty, so an outage refuses nothing.
+Task<Result<QuotaAllowance>> FetchAllowance(Session& session, QuotaCharge charge,
+                                            const CachedProject& project, UsageAccuracy accuracy) {
   const auto is_uncounted = [&](const auto& item) {
     return !item.second.is_materialized && item.second.creation.inode.project_id == charge.project_id;
   };
   const auto new_file_count =
       static_cast<uint64_t>(std::ranges::count_if(session.local_creations, is_uncounted));
-  const ClusterUsage usage =
-      co_await FetchUsage(session, {charge.project_id}, session.cluster.timing.lease_duration);
+  const Timing& timing = session.cluster.timing;
+  const ClusterUsage usage = co_await FetchUsage(
+      session, {charge.project_id}, std::max(timing.operation_timeout, timing.outage_timeout), accuracy);
+  if (HasErrorCode(usage.result, EAGAIN))
+    co_return MakeError(EBUSY, "the project's quota cannot be checked: {}", usage.result.error().message);
   const UsageCounts counts = usage.SumProject(charge.project_id);
-  project.allowance = project.measured_allowance = {
-      static_cast<int64_t>(
-          SubtractSaturating(project.settings.max_bytes, counts.used_bytes + charge.uncounted_bytes)),
-      static_cast<int64_t>(
-          SubtractSaturating(project.settings.max_files, CountQuotaFiles(counts) + new_file_count))};
-  project.measurement_time = session.scheduler.GetTime();
+  co_return QuotaAllowance{static_cast<int64_t>(SubtractSaturating(
+                               project.settings.max_bytes, counts.used_bytes + charge.uncounted_bytes)),
+                           static_cast<int64_t>(SubtractSaturating(
+                               project.settings.max_files, CountQuotaFiles(counts) + new_file_count))};
+}
+
+bool HasReachedLimit(const ProjectSettings& settings, const QuotaAllowance& allowance) {
+  return (settings.max_bytes != 0 && allowance.byte_count == 0) ||
+         (settings.max_files != 0 && allowance.file_count == 0);
+}
+
+// An upper bound of the usage may admit changes, but only the current usage may refuse them.
+Task<> MeasureAllowance(Session& session, QuotaCharge charge, CachedProject& project) {
+  CountBranch("client measures its quota");
+  project.is_measuring = true;
+  project.concurrent_charges = {};
+  Result<QuotaAllowance> allowance =
+      co_await FetchAllowance(session, charge, project, UsageAccuracy::kUpperBound);
+  if (allowance && HasReachedLimit(project.settings, *allowance))
+    allowance = co_await FetchAllowance(session, charge, project, UsageAccuracy::kCurrent);
+  if (allowance) {
+    project.measured_allowance = *allowance;
+    project.allowance = {allowance->byte_count - project.concurrent_charges.byte_count,
+                         allowance->file_count - project.concurrent_charges.file_count};
+    project.measurement_time = session.scheduler.GetTime();
+    project.measurement_result = {};
+  } else {
+    project.measurement_result = tl::unexpected(allowance.error());
+  }
   project.is_measuring = false;
   project.measured.NotifyAll();
 }
@@ -62,9 +87,14 @@ Result<> ChargeProject(Session& session, CachedProject& project, const QuotaChar
   if ((charges_bytes && project.allowance.byte_count <= 0) ||
       (charges_files && project.allowance.file_count <= 0))
     return MakeError(kNeedsQuotaCheck);
-  if (charges_bytes)
-    project.allowance.byte_count -= static_cast<int64_t>(std::min(charge.byte_count, kMaxQuota));
-  if (charges_files) project.allowance.file_count -= static_cast<int64_t>(charge.file_count);
+  const int64_t byte_count = charges_bytes ? static_cast<int64_t>(std::min(charge.byte_count, kMaxQuota)) : 0;
+  const int64_t file_count = charges_files ? static_cast<int64_t>(charge.file_count) : 0;
+  project.allowance.byte_count -= byte_count;
+  project.allowance.file_count -= file_count;
+  if (project.is_measuring) {
+    project.concurrent_charges.byte_count += byte_count;
+    project.concurrent_charges.file_count += file_count;
+  }
   return {};
 }
 
@@ -106,6 +136,7 @@ Task<Result<>> ChargeQuota(Session& session, QuotaCharge charge) {
     if (!HasErrorCode(result, kNeedsQuotaCheck)) co_return result;
     if (!project->is_measuring) session.background_tasks.Spawn(MeasureAllowance(session, charge, *project));
     if (project->is_measuring) co_await project->measured.Wait();
+    CO_RETURN_IF_ERROR(project->measurement_result);
   }
 }
 

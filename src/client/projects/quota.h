@@ -21,7 +21,8 @@ QuotaCharge MakeWriteCharge(const Inode& inode, ByteRange range);
 
 // Admits any charge while some of the limit is left. Fails with EDQUOT, or with kNeedsQuotaCheck.
 Result<> TryChargeQuota(Session& session, const QuotaCharge& charge);
-// The same, but waits instead of failing with kNeedsQuotaCheck.
+// The same, but waits instead of failing with kNeedsQuotaCheck. Fails with EBUSY if a set with a quorum has
+// no current counts within Timing::operation_timeout.
 Task<Result<>> ChargeQuota(Session& session, QuotaCharge charge);
 
 // Charges nothing, and fails with EDQUOT if less than `byte_count` is left.

@@ -39,15 +39,76 @@ std::optional<size_t> ChooseCurrentReplica(const UsageReplies& replies, const Re
   return std::nullopt;
 }
 
+// The latest version of each inode is on one of any two replicas, so the sum of their counts omits none.
+std::optional<UsageReply> SumTwoReplies(const UsageReplies& replies) {
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const std::optional<UsageReply>& first = replies[index];
+    const std::optional<UsageReply>& second = replies[(index + 1) % kReplicaCount];
+    if (!first || !second || !first->is_counted || !second->is_counted ||
+        first->slot_checksum != second->slot_checksum)
+      continue;
+    UsageReply sum = *first;
+    sum.rows.insert(sum.rows.end(), second->rows.begin(), second->rows.end());
+    return sum;
+  }
+  return std::nullopt;
+}
+
+// The replicas that hold every change that was acknowledged before `start_time`.
+class ConfirmedReplicas {
+ public:
+  explicit ConfirmedReplicas(TimePoint start_time) : start_time_(start_time) {}
+
+  // Returns true if `replies`, which were requested at `send_time`, confirm a further replica. Its own reply
+  // may precede its repair, so only a later one counts.
+  bool AddConfirmations(const UsageReplies& replies, TimePoint send_time) {
+    const std::array previous = is_confirmed_;
+    for (size_t peer_index = 0; peer_index < kReplicaCount; ++peer_index) {
+      const std::optional<UsageReply>& peer = replies[peer_index];
+      for (size_t index = 0; peer && index < kReplicaCount; ++index) {
+        // The server rounds the lag down.
+        const std::chrono::milliseconds lag(peer->peer_lag_milliseconds[index]);
+        if (index != peer_index && (lag == 0ms || lag + 1ms <= send_time - start_time_))
+          is_confirmed_[index] = true;
+      }
+    }
+    return is_confirmed_ != previous;
+  }
+
+  std::optional<UsageReply> FindCountedReply(const UsageReplies& replies) const {
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      const std::optional<UsageReply>& reply = replies[index];
+      if (is_confirmed_[index] && reply && reply->is_counted) return reply;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  TimePoint start_time_;
+  std::array<bool, kReplicaCount> is_confirmed_{};
+};
+
 class UsageFetch {
  public:
-  UsageFetch(Session& session, ReadUsageRequest request) : session_(session), request_(request) {}
+  UsageFetch(Session& session, ReadUsageRequest request, UsageAccuracy accuracy)
+      : session_(session), request_(request), accuracy_(accuracy) {}
 
   Task<ClusterUsage> Run(Duration timeout) {
     const TimePoint deadline = session_.scheduler.GetTime() + timeout;
     TaskScope attempts;
     attempts.Spawn(RepeatAttempts());
-    if (!is_finished_) co_await finished_.Wait(deadline);
+    const Timing& timing = session_.cluster.timing;
+    TimePoint check_time =
+        accuracy_ == UsageAccuracy::kRecent ? deadline : session_.scheduler.GetTime() + timing.lease_duration;
+    while (!is_finished_) {
+      co_await finished_.Wait(std::min(check_time, deadline));
+      if (is_finished_ || check_time >= deadline) break;
+      if (LacksOnlySetsWithoutQuorum()) {
+        usage_.result = MakeError(EROFS, "set {} has no quorum", *pending_set_indexes_.begin());
+        co_return std::move(usage_);
+      }
+      check_time = session_.scheduler.GetTime() + timing.lock_duration;
+    }
     if (is_finished_) co_return std::move(usage_);
     usage_.result = pending_set_indexes_.empty()
                         ? MakeError(EAGAIN, "slots kept moving between sets while their usage was read")
@@ -59,13 +120,20 @@ class UsageFetch {
   }
 
  private:
+  bool LacksOnlySetsWithoutQuorum() const {
+    const auto has_quorum = [&](size_t set_index) { return session_.cluster.GetSet(set_index).HasQuorum(); };
+    return !pending_set_indexes_.empty() && std::ranges::none_of(pending_set_indexes_, has_quorum);
+  }
+
   Task<> RepeatAttempts() {
     while (true) {
       usage_ = {};
       slot_checksum_ = 0;
       TaskGroup sets(session_.scheduler);
       for (const size_t set_index : session_.cluster.map.ListRemainingSetIndexes()) {
-        if (session_.cluster.IsSetInUse(set_index)) sets.Spawn(AddSet(set_index));
+        if (!session_.cluster.IsSetInUse(set_index)) continue;
+        sets.Spawn(accuracy_ == UsageAccuracy::kRecent ? AddRecentCounts(set_index)
+                                                       : AddAcknowledgedCounts(set_index));
       }
       usage_.result = co_await sets.Join();
       if (!usage_.result || slot_checksum_ == GetChecksumOfAllSlots() ||
@@ -79,7 +147,7 @@ class UsageFetch {
     finished_.NotifyAll();
   }
 
-  Task<Result<>> AddSet(size_t set_index) {
+  Task<Result<>> AddRecentCounts(size_t set_index) {
     const Timing& timing = session_.cluster.timing;
     ReplicaSet& set = session_.cluster.GetSet(set_index);
     pending_set_indexes_.insert(set_index);
@@ -102,6 +170,32 @@ class UsageFetch {
     }
   }
 
+  Task<Result<>> AddAcknowledgedCounts(size_t set_index) {
+    ReplicaSet& set = session_.cluster.GetSet(set_index);
+    pending_set_indexes_.insert(set_index);
+    ConfirmedReplicas confirmed(session_.scheduler.GetTime());
+    while (true) {
+      CO_RETURN_IF_ERROR(co_await set.WaitForQuorum());
+      const TimePoint send_time = session_.scheduler.GetTime();
+      Call call(set, request_);
+      std::optional<UsageReply> reply;
+      const auto choose_reply = [&] {
+        reply = confirmed.FindCountedReply(call.replies);
+        if (!reply && accuracy_ == UsageAccuracy::kUpperBound) reply = SumTwoReplies(call.replies);
+        return reply.has_value();
+      };
+      co_await call.Gather(
+          {.order = set.OrderVoters(), .initial_count = kReplicaCount, .limits_wait_for_third = true},
+          choose_reply);
+      if (reply) {
+        AddReply(set_index, *reply);
+        co_return {};
+      }
+      if (!confirmed.AddConfirmations(call.replies, send_time))
+        co_await session_.scheduler.Sleep(session_.cluster.timing.lock_duration);
+    }
+  }
+
   void AddReply(size_t set_index, const UsageReply& reply) {
     pending_set_indexes_.erase(set_index);
     slot_checksum_ += reply.slot_checksum;
@@ -113,6 +207,7 @@ class UsageFetch {
 
   Session& session_;
   ReadUsageRequest request_;
+  UsageAccuracy accuracy_;
   ClusterUsage usage_;
   uint64_t slot_checksum_ = 0;
   std::set<size_t> pending_set_indexes_;
@@ -130,8 +225,9 @@ UsageCounts ClusterUsage::SumProject(FileId project_id) const {
   return sum;
 }
 
-Task<ClusterUsage> FetchUsage(Session& session, ReadUsageRequest request, Duration timeout) {
-  co_return co_await UsageFetch(session, request).Run(timeout);
+Task<ClusterUsage> FetchUsage(Session& session, ReadUsageRequest request, Duration timeout,
+                              UsageAccuracy accuracy) {
+  co_return co_await UsageFetch(session, request, accuracy).Run(timeout);
 }
 
 }  // namespace mendfs

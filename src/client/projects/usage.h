@@ -18,8 +18,18 @@ struct ClusterUsage {
   UsageCounts SumProject(FileId project_id) const;
 };
 
-// The counts include every change that is older than Timing::max_backlog_age. The result is EROFS if a set
-// has no quorum, and EAGAIN if it has no current counts within `timeout`.
-Task<ClusterUsage> FetchUsage(Session& session, ReadUsageRequest request, Duration timeout);
+enum class UsageAccuracy : uint8_t {
+  // The counts include every change that is older than Timing::max_backlog_age.
+  kRecent,
+  // They include every change that was acknowledged before the call, which can take a few digest intervals.
+  kCurrent,
+  // They are at least those of kCurrent, and usually twice as high. Two counted replicas need no repair.
+  kUpperBound,
+};
+
+// The result is EROFS if a set has no quorum, and EAGAIN if it has no current counts within `timeout`. Except
+// with kRecent, sets without a quorum are awaited only for Timing::lease_duration.
+Task<ClusterUsage> FetchUsage(Session& session, ReadUsageRequest request, Duration timeout,
+                              UsageAccuracy accuracy = UsageAccuracy::kRecent);
 
 }  // namespace mendfs
