@@ -216,3 +216,13 @@ its own wait, and five calls were still waiting after 8 s, when the set returned
 | 1 | was skipped, because it needs the previous release |
 
 Eleven scripts about full disks, adoption and recovery also pass on the build from before `81aac182`.
+
+### Repetitions after the last fixes
+
+The same seven runs were repeated on each build: pjdfstest, fsx, three promise checks with `--features`, and two loads of frames in pieces. None lost data or gave a wrong answer.
+
+| build | load average | calls of `run full` | above 200 ms | slowest, ms | fsx operations |
+|---|---|---|---|---|---|
+| `-O1`, before `81aac182` | over 120 | 753,768 | 112 | 507 | 133,312 |
+| `77eba542` | 138 | 891,759 | 374 | 795 | 141,381 |
+| `8059ed7b` | 106 | 848,180 | 266 | 819 | 160,437 |
