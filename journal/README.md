@@ -158,6 +158,7 @@ To follow the design from its start, read [registers](register-protocol.md), [na
 - [Testing power loss](power-loss.md)
 - [The black-box promise check](promise-check.md)
 - [The rate test of a busy rebuild depended on its schedule](rebuild-rate-test.md)
+- [The benchmarks of release 0.3.0](release-benchmarks.md)
 - [Runs of the fault scenarios](scenario-runs.md)
 - [What the simulator found](simulator-findings.md)
 - [The design of the simulator](simulator.md)

@@ -4,6 +4,8 @@
 sequential reads (+20%), 64 small publishers (+17%), small reads (+47%) and `rm -r` (+32%). The ranges of all other rows overlap.
 Three medians are lower: the racers (-10%), the texture without `cached_reads` (-9%), and the library with shared sessions (-6%, and lower in each round).
 
+[Later runs](release-benchmarks.md) supersede these figures.
+
 ## Method
 
 "New" is `b70ffc9a` and "old" is `c68881f`, both built with `./dev build`. [The manual](../docs/performance.md#method) describes the machine. Its processor has VAES but no AVX-512, so intel-ipsec-mb 1.3 used no VAES.
