@@ -103,3 +103,35 @@ through the 4 mounts, and every tenth file was verified. The ranges of new and o
 | 64 processes | 3,007; 2,795; 571 | 2,858; 2,748; 570 |
 | one process, `no_leases` | 116; 98; 76 | 98; 102; 69 |
 | 64 processes, `no_leases` | 1,355; 1,257; 511 | 1,253; 1,243; 498 |
+
+## The first version
+
+`8e0d351`, encrypted, alternated with `77eba542` on a second machine of the same kind, whose processors waited 4.3, 1.6 and 0.8 s for the host. It has no mount options. No run failed.
+Through mounts, every median rate is now higher, and most operations cost the servers more CPU time, which includes polling.
+
+| workload | new | first | servers' CPU ms: new | first | mounts' CPU ms: new | first |
+|---|---|---|---|---|---|---|
+| `frames-x32` | 89.4; 94.7; 114 | 61.2; 70.8; 73.5 | 99.6; 100; 87.8 | 74.9; 68.4; 66.0 | 34.4; 34.1; 29.2 | 29.9; 28.0; 28.1 |
+| `write-pieces` | 0.66; 0.63; 0.89 | 0.44; 0.54; 0.45 | 4,690; 4,740; 3,550 | 2,380; 1,750; 1,980 | 1,420; 1,450; 1,110 | 670; 620; 710 |
+| `8m-x1` | 26.4; 23.2; 29.5 | 22.5; 23.6; 20.8 | 80.5; 85.1; 84.4 | 49.7; 47.5; 51.9 | 26.2; 28.9; 22.4 | 31.2; 28.9; 30.6 |
+| `1m-x64` | 865; 807; 813 | 551; 600; 598 | 7.57; 7.31; 6.89 | 7.12; 6.60; 6.88 | 4.32; 4.27; 3.99 | 5.45; 5.17; 5.46 |
+| `read-sequential` | 934; 932; 1,023 | 287; 265; 280 | 370; 385; 350 | 875; 965; 875 | 605; 620; 510 | 275; 290; 290 |
+| `read-pieces` | 9.44; 6.28; 10.2 | 1.02; 0.92; 0.86 | 48.0; 73.0; 44.4 | 595; 640; 710 | 102; 152; 92.5 | 250; 275; 280 |
+| `read-texture` | 5,849; 6,227; 7,020 | 915; 1,014; 867 | 1.19; 1.22; 0.87 | 56.6; 52.5; 59.8 | 10.7; 10.0; 9.11 | 42.1; 40.3; 42.8 |
+| `4k-x64` | 3,822; 4,717; 5,195 | 3,410; 3,783; 3,870 | 2.68; 2.28; 2.08 | 1.78; 1.57; 1.53 | 0.94; 0.79; 0.72 | 1.08; 0.98; 0.98 |
+| `4k-x64-zipf` | 2,567; 2,561; 2,822 | 1,945; 2,140; 2,196 | 3.64; 3.65; 3.38 | 2.70; 2.43; 2.36 | 1.37; 1.37; 1.26 | 1.49; 1.39; 1.35 |
+| `4k-x1` | 348; 434; 438 | 197; 244; 245 | 6.72; 5.55; 5.40 | 4.83; 3.73; 3.83 | 2.62; 2.21; 2.21 | 2.06; 1.66; 1.68 |
+| `race` | 724; 742; 817 | 496; 557; 551 | 11.1; 10.9; 10.1 | 6.75; 5.93; 5.95 | 4.58; 4.66; 4.26 | 3.29; 2.99; 3.11 |
+| `read-small-files` | 1,028; 1,017; 1,184 | 733; 777; 740 | 2.12; 2.06; 1.98 | 0.81; 0.72; 0.79 | 0.91; 0.94; 0.81 | 0.50; 0.49; 0.52 |
+| `rm-r` | 931; 1,049; 1,178 | 537; 683; 638 | 2.84; 2.86; 2.44 | 1.94; 1.30; 1.50 | 1.40; 1.40; 1.14 | 0.72; 0.62; 0.62 |
+
+Through the library, only encryption with many sessions has gained, and **the client spends 2.7 to 4 times the CPU time**. That is not traced; 0.2.2 already did.
+
+| 256 publishers | publishes/s | servers, µs | client, µs |
+|---|---|---|---|
+| 256 sessions, without encryption, new | 4,673; 4,920; 4,924 | 831; 783; 785 | 2,791; 2,687; 2,639 |
+| first | 5,435; 5,030; 5,353 | 639; 688; 648 | 654; 703; 651 |
+| 256 sessions, encrypted, new | 5,030; 5,003; 4,704 | 774; 777; 817 | 2,634; 2,679; 2,793 |
+| first | 3,882; 3,779; 3,664 | 898; 924; 934 | 993; 1,081; 1,009 |
+| default sessions, encrypted, new | 10,295; 11,559; 10,428 | 341; 325; 342 | 894; 815; 865 |
+| first | 10,290; 11,750; 11,985 | 357; 313; 303 | 249; 221; 216 |

@@ -6,7 +6,7 @@
 
 Each figure is one run of the profile-guided build of `6f6c9ff`, on an otherwise idle virtual machine with 32 AMD EPYC cores and one disk.
 The peak was 6,700 to 7,600 publishes/s. `backlog` ran on `7ac97bc` and a slower host, with a peak of 5,700. Every run passed its correctness checks and `fsck`.
-[Runs of later builds](../docs/repair.md#figures) were slower, and supersede these figures for `server-fault`, `rename-race`, `corruption`, `half-healed` and `backlog`.
+[Runs of later builds](../docs/repair.md#figures) supersede these figures for `server-fault`, `rename-race`, `corruption`, `half-healed` and `backlog`.
 
 A *publish* is four calls, timed from its scheduled start, so it includes the queue that forms when the set falls behind the offered
 rate. A *call* is the slowest single one of those calls. The 200 ms are judged on the publish.
@@ -53,3 +53,23 @@ The [journal](slow-replicas-in-rounds.md) has the traces, and further runs that 
 
 With `--fixed-rate`, `rename-race --scale 0.4` had a slowest publish of 95 ms, against a limit of 50, and a p99 of 34 ms, against 6 ms when healthy.
 In `check_promises.py run full --seed 81 --duration 30`, 37 of 253,506 calls failed **`latency`**, with up to 810 ms, and one failed **`error_codes`**.
+
+## Release 0.3.0
+
+These are all runs of `bench/scenarios NAME full` on `77eba542`, built with `./dev build`, on an otherwise idle virtual machine with 32 AMD EPYC cores and one disk. Three runs of each were planned, and `corruption` used up their time.
+
+| scenario | peak, publishes/s | slowest publish (healthy), ms | slowest call, ms | remarks |
+|---|---|---|---|---|
+| `server-fault` | 6,047 | 99 (115) | 62 | Met. Frozen: 77 ms. |
+| `server-fault` | 5,478 | 131 (55) | 111 | Met. The slowest fault was the frozen server; the others took up to 88 ms. |
+| `rename-race --scale 0.4` | 4,930 | 167 (62) | 118 | Met, with 96 faults. The slowest of 8,565 calls of the observers took 112 ms, and none waited for a lease. |
+| `backlog --scale 0.1` | 4,638 | 54 (40) | 37 | p99 at 1.29 times the healthy one, and 572 MiB. 21,447 files/s: **missed**. |
+| `half-healed` | 5,787 | 431 (100) | 149 | **Missed.** |
+| `corruption` | 6,206 | 182, 209, 205, 120 (82) | 90, 128, 135, 89 | **Missed** in two of its first four faults, and **stopped after 800 s** in the fifth. |
+| `growth` | 200 offered | 2,444 (1,924) | 2,030 | The latency is **missed**, also before the growth, with 240 to 300 servers on 32 cores. |
+
+**`corruption` did not finish.** Its fifth phase, `rot_index`, began after 174 s. 626 s later all three servers voted, and `heal wait` showed 66% and 630,823 repairs with under 1 MB of data, so the count had peaked near 1.9 million.
+It fell by 12,000 to 22,000 with each report, under 4,344 publishes a second. The cause of that count is not traced, and the run has no latency for this phase, no final `fsck` and no read-back. The same phase ended in earlier builds, so this may be a regression.
+
+**`growth`** took 80 sets with 100,000 files and 1,562 MiB to 100. The moves took 7.6 s and their release 3.3 s. 312 MiB moved, which is 1.00 times the new sets' share. No set was more than 1% from the mean in bytes (7% before),
+and 13% in slots. No call failed, `fsck` was clean, and every file was read back.
