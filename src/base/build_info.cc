@@ -4,6 +4,6 @@
 namespace mendfs {
 
 // protocol/assigned_numbers.h says when the level rises.
-ProgramInfo GetBuildInfo() { return {.release = MENDFS_VERSION, .max_feature_level = 0}; }
+ProgramInfo GetBuildInfo() { return {.release = MENDFS_VERSION, .max_feature_level = 1}; }
 
 }  // namespace mendfs
