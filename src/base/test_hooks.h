@@ -40,6 +40,8 @@ enum class SafetyRule : uint8_t {
   kOldStoreIsQuarantined,         // A store is erased that is newer than an unrecorded adoption.
   kPageLeaseChecksVersion,        // A change that one replica had accepted before its grant passes the lease.
   kPageLeaseHasNoGap,             // A renewal keeps the pages from before a change.
+  kInvalidationExtendsPageLease,  // A change passes a holder that is still dropping its pages.
+  kChangeWaitsForPageDrop,        // A change passes a stopped holder whose many pages are being dropped.
   kOwnChangeDropsLeasedInode,     // A page read uses the inode from before the holder's own write.
   kRewriteRecallsOwnPages,        // The holder completes the change of another client, and keeps its pages.
   kUnprovenLogNeedsBothPeers,     // A disk votes without writes that it lost in a power cut.

@@ -9,20 +9,33 @@
 
 namespace mendfs {
 
-// Each change of the bytes appends an edit, extends the last one, removes edits or grows the file, so equal
-// versions have equal bytes, and a later version is greater.
-struct ContentVersion {
-  uint64_t generation = 0;
-  uint64_t edit_count = 0;
-  uint64_t size = 0;
-  uint64_t last_edit_end = 0;
-
-  auto operator<=>(const ContentVersion&) const = default;
-};
-
 inline ContentVersion GetContentVersion(const Inode& inode) {
   const ExtentMap& map = inode.extent_map;
   return {map.generation, map.edits.size(), inode.size, map.edits.empty() ? 0 : map.edits.back().range.end};
+}
+
+// Returns the content version that the latest write, hole or resize has produced. Merges and repacks do not
+// change it. A writer need not maintain it, so it also counts the writes of earlier releases.
+inline ContentVersion GetWriteVersion(const Inode& inode) {
+  const ContentVersion version = GetContentVersion(inode);
+  const std::optional<LayoutChange>& change = inode.layout_change;
+  return change && change->content_version == version ? change->write_version : version;
+}
+
+// Applies `change_layout` to the extent map. REQUIRES: it changes no byte of the file.
+template <typename Function>
+void ChangeLayout(Inode& inode, Function change_layout) {
+  const ContentVersion write_version = GetWriteVersion(inode);
+  change_layout(inode.extent_map);
+  inode.layout_change = {write_version, GetContentVersion(inode)};
+}
+
+// For two values of one inode. A merge by an earlier release changes the write version, but not the change
+// time. A write changes both.
+inline bool HasSameBytes(const Inode& left, const Inode& right) {
+  return GetWriteVersion(left) == GetWriteVersion(right) ||
+         (left.change_time == right.change_time && left.change_clock == right.change_clock &&
+          left.size == right.size);
 }
 
 // True proves that `inode` has the same bytes in `range` as it had at `version`.

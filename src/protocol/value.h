@@ -50,6 +50,23 @@ struct DirectorySummary {
   UnknownFields unknown_fields;
 };
 
+// Each change of the bytes appends an edit, extends the last one, removes edits or grows the file, so equal
+// versions have equal bytes, and a later version is greater.
+struct ContentVersion {
+  uint64_t generation = 0;
+  uint64_t edit_count = 0;
+  uint64_t size = 0;
+  uint64_t last_edit_end = 0;
+
+  auto operator<=>(const ContentVersion&) const = default;
+};
+
+// Merges and repacks have led from `write_version` to `content_version`, which therefore have equal bytes.
+struct LayoutChange {
+  ContentVersion write_version;
+  ContentVersion content_version;
+};
+
 struct Inode {
   uint32_t mode = 0;
   uint32_t user_id = 0;
@@ -65,6 +82,7 @@ struct Inode {
   std::string symlink_target;
   std::vector<ExtendedAttribute> extended_attributes;
   LockHolders lock_holders;
+  std::optional<LayoutChange> layout_change;  // See GetWriteVersion.
 
   // Directories only.
   FileId parent_id = 0;

@@ -53,6 +53,7 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{20, &Inode::overridden_shards},
     Field{21, &Inode::recovered_name_slot},
     Field{22, &Inode::further_recovered_name_slots},
+    Field{90, &Inode::layout_change},
     Field{170, &Inode::project_id},
     Field{171, &Inode::project_clock},
     Field{172, &Inode::project_settings},

@@ -152,7 +152,8 @@ Task<Result<>> BlobRepacker::RepackRange(FileId file_id, ByteRange range) {
       RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kPages));
       CountBranch("sparse blob repacked");
       proposal.MarkFreesBlobs();
-      ModifyInode(proposal).extent_map.edits.push_back({range, proposal.AddBlob(stored.bytes)});
+      const BlobId blob_id = proposal.AddBlob(stored.bytes);
+      ChangeLayout(ModifyInode(proposal), [&](ExtentMap& map) { map.edits.push_back({range, blob_id}); });
       return {};
     };
     co_return co_await EditFile(session_, file_id, add_edit, {}, std::move(condition.reservation));

@@ -138,14 +138,15 @@ Task<Result<>> MergeEdits(Session& session, FileId file_id) {
           return {};
         }
         RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kPages));
-        ExtentMap& map = ModifyInode(proposal).extent_map;
-        map.pages.clear();
-        for (const auto& [page, extents] : *pages) {
-          map.pages.push_back(page);
-          if (!extents.empty()) map.pages.back().blob = proposal.AddBlob(Buffer::Adopt(Encode(extents)));
-        }
-        map.edits.erase(map.edits.begin(), map.edits.begin() + std::ssize(edits));
-        ++map.generation;
+        ChangeLayout(ModifyInode(proposal), [&](ExtentMap& map) {
+          map.pages.clear();
+          for (const auto& [page, extents] : *pages) {
+            map.pages.push_back(page);
+            if (!extents.empty()) map.pages.back().blob = proposal.AddBlob(Buffer::Adopt(Encode(extents)));
+          }
+          map.edits.erase(map.edits.begin(), map.edits.begin() + std::ssize(edits));
+          ++map.generation;
+        });
         return {};
       }));
 }

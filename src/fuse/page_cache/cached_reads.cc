@@ -24,13 +24,6 @@ constexpr int kRetentionRoundCount = 4;  // As in BlobAuditor::RetainGarbage.
 constexpr std::array<int64_t, 5> kReadCallNumbers = {SYS_read, SYS_pread64, SYS_readv, SYS_preadv,
                                                      SYS_preadv2};
 
-// A merge changes the content version, and a chmod the change time. A write changes both.
-bool HasSameBytes(const Inode& left, const Inode& right) {
-  return GetContentVersion(left) == GetContentVersion(right) ||
-         (left.change_time == right.change_time && left.change_clock == right.change_clock &&
-          left.size == right.size);
-}
-
 void MarkFileUncached(Adapter& adapter, FileId file_id) {
   const TimePoint now = adapter.scheduler.GetTime();
   adapter.uncached_files.Evict(now, kUncachedDuration, SIZE_MAX, kEvictionsPerUse);

@@ -143,11 +143,8 @@ class Download {
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, file_id));
     if (inode->size != size || inode->modification_time != source.modification_time)
       co_return MakeModifiedError();
-    // A writer can restore the modification time. A write changes both of these, a merge of edits only the
-    // first, and the replacement of the name only the second.
-    const bool may_be_torn = GetContentVersion(*inode) != GetContentVersion(*initial_inode) &&
-                             inode->change_time != initial_inode->change_time;
-    co_return MakeResult(may_be_torn ? ESTALE : 0);
+    // A writer can restore the modification time.
+    co_return MakeResult(HasSameBytes(*inode, *initial_inode) ? 0 : ESTALE);
   }
 
   Task<Result<>> GetListedFile(DirectoryEntry entry, LocalLocation location) {

@@ -172,14 +172,9 @@ class FileDownload {
     co_return co_await client_.RunBlocking([&] { return output.WriteAt(offset, bytes.GetView()); });
   }
 
-  // A write changes both the version and the change time, a merge of edits only the first, and a new link
-  // only the second.
   Task<Result<>> CheckSourceUnmodified() {
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(client_.session, file_id_));
-    if (inode->size == inode_->size && inode->modification_time == inode_->modification_time &&
-        (GetContentVersion(*inode) == GetContentVersion(*inode_) ||
-         inode->change_time == inode_->change_time))
-      co_return {};
+    if (inode->modification_time == inode_->modification_time && HasSameBytes(*inode, *inode_)) co_return {};
     co_return MakeError(EIO, "the file was modified during the copy");
   }
 
