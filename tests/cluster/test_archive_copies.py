@@ -1,5 +1,6 @@
 """`put -a` and `get -a`."""
 
+import datetime
 import errno
 import hashlib
 import os
@@ -375,3 +376,82 @@ def test_import_counts_in_a_project_and_a_backup_omits_the_trash(cluster, work_d
     (copier.source / "large").write_bytes(bytes(32 * MIB))
     result = run_command(*copier.command, check=False)
     assert result.returncode == 1 and "quota" in result.stderr and "has stopped" in result.stderr
+
+
+def test_separated_hard_links_are_separated_in_the_copy(copier):
+    approved, draft = copier.source / "approved", copier.source / "draft"
+    approved.write_text("pixels")
+    os.link(approved, draft)
+    copier.copy()
+    draft.unlink()
+    shutil.copy2(approved, draft)
+    assert copier.copy() == (1, 0, 1)
+    copier.check_copy()
+
+
+def test_rerun_removes_only_the_temporary_names_that_the_source_lacks(copier):
+    (copier.source / ".mendfs-0000000000000000").write_text("a file of the source")
+    copier.copy()
+    (copier.destination / ".mendfs-0123456789abcdef").symlink_to("frame")
+    assert copier.copy() == (0, 0, 1)
+    copier.check_copy()
+
+
+def test_extended_attributes_change_in_one_step(cluster, work_directory):
+    copier = Copier("put", cluster, work_directory)
+    frame = copier.source / "frame"
+    frame.touch()
+    for small_name, large_name, expected_counts in (("user.a", "user.b", (1, 0, 0)),
+                                                    ("user.b", "user.a", (0, 1, 0))):
+        os.setxattr(frame, small_name, b"x")
+        os.setxattr(frame, large_name, bytes(2500))
+        assert copier.copy() == expected_counts
+        copier.check_copy()
+
+
+def test_hard_links_across_projects_become_one_copy_for_each(cluster, work_directory):
+    copier = Copier("put", cluster, work_directory)
+    texture = work_directory / "texture"
+    texture.write_text("pixels")
+    for show in ("aurora", "fjord"):
+        (copier.source / show).mkdir()
+        (copier.destination / show).mkdir(parents=True)
+        run_on_cluster(cluster, "project", "set", f"/tree/{show}", "--max-bytes", MIB)
+        for name in ("first", "second"):
+            os.link(texture, copier.source / show / name)
+    assert (copier.copy(), copier.copy()) == ((4, 0, 0), (0, 0, 4))
+    assert [(path.read_text(), path.stat().st_nlink) for path in copier.destination.glob("*/*")] == [
+        ("pixels", 2)] * 4
+
+
+def test_restore_gives_the_tree_of_the_latest_backup(cluster, work_directory):
+    copier = Copier("get", cluster, work_directory)
+
+    def restore(source, name, *options):
+        result = run_on_cluster(cluster, "put", "-a", *options, source, f"/{name}")
+        return sorted(os.listdir(cluster.mounts[0] / name)), result.stderr
+
+    (copier.source / "shot").mkdir()
+    for name in ("db", "db-journal", "new\nline 1", "shot/frame"):
+        (copier.source / name).write_text(name)
+    copier.copy()
+    for name in ("db-journal", "new\nline 1"):
+        (copier.source / name).unlink()
+    copier.copy()
+    assert (copier.destination / "db-journal").exists()
+    assert "left out 2 names" in restore(copier.destination, "latest")[1]
+    assert describe_tree(cluster.mounts[0] / "latest") == describe_tree(copier.source)
+
+    accident_time = datetime.datetime.now(datetime.timezone.utc).isoformat()
+    shutil.rmtree(copier.source / "shot")
+    (copier.source / "db").unlink()
+    copier.copy()
+    assert restore(copier.destination, "before", "--removed-since", accident_time)[0] == ["db", "shot"]
+    assert restore(copier.destination / "shot", "named") == (["frame"], "")
+
+    (copier.source / "db").write_text("again")
+    copier.copy()
+    assert restore(copier.destination, "recreated")[0] == ["db"]
+    (copier.destination / ".mendfs-removed-names").write_text("no record")
+    result = run_on_cluster(cluster, "put", "-a", copier.destination, "/malformed", check=False)
+    assert result.returncode == 1 and "a record is not a time" in result.stderr

@@ -1,5 +1,6 @@
 // Removes the name of a file or of an empty directory.
-#include "client/operations.h"
+#include "client/operations/unlink.h"
+
 #include "client/transaction/commit.h"
 #include "client/transaction/intent_decision.h"
 #include "rpc/retry.h"
@@ -8,7 +9,8 @@ namespace mendfs {
 namespace {
 
 Task<Result<>> RemoveName(Session& session, const Credentials& credentials, const Location& location,
-                          bool is_directory, bool settles_link_count) {
+                          bool is_directory, bool settles_link_count,
+                          std::function<bool()> precondition = {}) {
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) {
     if (!is_directory) co_return MakeError(EISDIR);
@@ -25,16 +27,23 @@ Task<Result<>> RemoveName(Session& session, const Credentials& credentials, cons
                                     .directory = directory,
                                     .is_directory = is_directory,
                                     .settles_link_count = settles_link_count,
-                                    .receipt = {.id = session.proposer.MakeOperationId()}});
+                                    .receipt = {.id = session.proposer.MakeOperationId()},
+                                    .precondition = precondition});
   });
 }
 
 }  // namespace
 
 Task<Result<>> Unlink(Session& session, const Credentials& credentials, const Location& location) {
+  return UnlinkIf(session, credentials, location, {});
+}
+
+Task<Result<>> UnlinkIf(Session& session, const Credentials& credentials, const Location& location,
+                        std::function<bool()> precondition) {
   const bool follows_listing = session.listing_prefetcher.RecordUnlink(location.directory_id);
   // In a mount, the listing may be that of another program.
-  return RemoveName(session, credentials, location, false, !follows_listing || credentials.caller != nullptr);
+  return RemoveName(session, credentials, location, false, !follows_listing || credentials.caller != nullptr,
+                    std::move(precondition));
 }
 
 Task<Result<>> RemoveDirectory(Session& session, const Credentials& credentials, const Location& location) {

@@ -176,6 +176,7 @@ class Commit {
     RETURN_IF_ERROR(CheckLockIntent(credentials_, proposal));
     if (entry.link && change_.mode == RenameMode::kNoReplace) return MakeError(EEXIST);
     RETURN_IF_ERROR(MakeResult(change_.error_code));
+    if (change_.precondition && !change_.precondition()) return MakeError(EAGAIN);
     receipt.displaced_link = entry.link;
     if (entry.link) {
       receipt.displaced_link->removal.clear();

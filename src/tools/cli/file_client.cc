@@ -9,6 +9,9 @@
 namespace mendfs {
 namespace {
 
+constexpr std::string_view kTemporaryNamePrefix = ".mendfs-";
+constexpr size_t kTemporaryNameDigitCount = 16;
+
 Task<> ShowProgress(const FileClient& client) {
   Scheduler& scheduler = client.session.scheduler;
   const TimePoint start_time = scheduler.GetTime();
@@ -122,7 +125,13 @@ mode_t ReadUmask() {
 std::string MakeTemporaryName() {
   uint64_t number = 0;
   MENDFS_CHECK(getrandom(&number, sizeof(number), 0) == sizeof(number));
-  return fmt::format(".mendfs-{:016x}", number);
+  return fmt::format("{}{:0{}x}", kTemporaryNamePrefix, number, kTemporaryNameDigitCount);
+}
+
+bool IsTemporaryName(std::string_view name) {
+  return name.size() == kTemporaryNamePrefix.size() + kTemporaryNameDigitCount &&
+         name.starts_with(kTemporaryNamePrefix) &&
+         name.find_first_not_of("0123456789abcdef", kTemporaryNamePrefix.size()) == std::string_view::npos;
 }
 
 std::string GetBaseName(const std::filesystem::path& path) {

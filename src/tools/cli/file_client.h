@@ -81,6 +81,7 @@ mode_t ReadUmask();
 
 // A random hidden name, under which a copy is completed.
 std::string MakeTemporaryName();
+bool IsTemporaryName(std::string_view name);
 
 // The last component of `path`, whether or not a slash follows it.
 std::string GetBaseName(const std::filesystem::path& path);

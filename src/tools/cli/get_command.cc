@@ -56,7 +56,9 @@ class Download {
     CO_ASSIGN_OR_RETURN(const LocalLocation location, co_await ResolveDestination(destination, source_name));
     if (!destination.has_filename() && location.directory.GetPath() != destination)
       co_return tl::unexpected(AddPath(destination, Error{ENOENT}));
-    co_return co_await ReplaceFile(source, location);
+    CO_RETURN_IF_ERROR(co_await client_.RunBlocking([&] { return sync_.AddDirectory(location.directory); }));
+    CO_RETURN_IF_ERROR(co_await ReplaceFile(source, location));
+    co_return co_await client_.RunBlocking([this] { return sync_.SyncDirectory(); });
   }
 
   // `location` is kept across attempts, because an earlier one may have created `destination`.
@@ -69,7 +71,8 @@ class Download {
     const Result<> result =
         co_await GetDirectory(path, location.value());  // NOLINT(bugprone-unchecked-optional-access)
     CO_RETURN_IF_ERROR(co_await files_.Join());
-    co_return result;
+    CO_RETURN_IF_ERROR(result);
+    co_return co_await client_.RunBlocking([this] { return sync_.SyncFileSystems(); });
   }
 
  private:
@@ -198,8 +201,11 @@ class Download {
     CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, directory_id));
     const mode_t permissions = S_IRWXU | (inode->mode & kCopiedDirectoryBits);
     bool is_created = false;
-    const auto make_directory = [&] {
-      return location.directory.MakeDirectory(location.name, permissions, &is_created);
+    const auto make_directory = [&]() -> Result<LocalFile> {
+      ASSIGN_OR_RETURN(LocalFile opened,
+                       location.directory.MakeDirectory(location.name, permissions, &is_created));
+      RETURN_IF_ERROR(sync_.AddDirectory(opened));
+      return opened;
     };
     CO_ASSIGN_OR_RETURN(const LocalFile directory, co_await client_.RunBlocking(make_directory));
     const auto get_page = [&](std::vector<DirectoryEntry> entries) -> Task<Result<>> {
@@ -227,6 +233,7 @@ class Download {
   FileClient& client_;
   Session& session_;
   size_t chunk_count_ = 0;
+  DestinationSync sync_;
   TaskGroup files_;
 };
 

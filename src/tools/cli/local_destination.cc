@@ -146,6 +146,30 @@ Result<> InstallSymlink(const LocalLocation& location, const std::string& target
   });
 }
 
+Result<> DestinationSync::AddDirectory(const LocalFile& directory) {
+  const std::scoped_lock lock(mutex_);
+  std::optional<LocalFile>& readable = directories_[directory.GetStatus().st_dev];
+  if (readable) return {};
+  const Result<LocalFile> opened = directory.Reopen(O_RDONLY);
+  if (HasErrorCode(opened, EACCES)) return {};
+  ASSIGN_OR_RETURN(readable, opened);
+  return {};
+}
+
+Result<> DestinationSync::SyncEach(int (*sync_descriptor)(int)) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [device, directory] : directories_) {
+    if (!directory) {
+      sync();
+      continue;
+    }
+    const Result<> synced = directory->CheckCall(sync_descriptor(directory->GetDescriptor()));
+    // Some network file systems cannot sync a directory.
+    if (!HasErrorCode(synced, EINVAL)) RETURN_IF_ERROR(synced);
+  }
+  return {};
+}
+
 Result<std::shared_ptr<PendingFile>> PendingFile::CreatePrivate(LocalLocation location) {
   RETURN_IF_ERROR(location.directory.CheckName(location.name));
   auto pending = std::make_shared<PendingFile>(std::move(location));

@@ -1,9 +1,13 @@
 // Where `get` writes. A name is only ever replaced by a complete copy. Every call blocks.
 #pragma once
 
+#include <unistd.h>
+
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -27,6 +31,23 @@ Result<std::optional<LocalFile>> OpenStreamDestination(const std::filesystem::pa
 Result<> InstallEntry(const LocalLocation& location,
                       const std::function<Result<>(const std::string& name)>& create);
 Result<> InstallSymlink(const LocalLocation& location, const std::string& target);
+
+// Makes the names and the metadata of copies durable. It is thread-safe.
+class DestinationSync {
+ public:
+  // Precedes the changes in `directory`, so that their write errors are reported.
+  Result<> AddDirectory(const LocalFile& directory);
+  Result<> SyncFileSystems() { return SyncEach(syncfs); }
+  // Is cheaper on a busy machine, and suffices if the only change is one name of a PendingFile.
+  Result<> SyncDirectory() { return SyncEach(fsync); }
+
+ private:
+  Result<> SyncEach(int (*sync_descriptor)(int));
+
+  std::mutex mutex_;
+  // One for each file system, or none if the caller may only write to the directory. Guarded by mutex_.
+  std::map<dev_t, std::optional<LocalFile>> directories_;
+};
 
 // A regular file that gets its name at Commit. Destruction before that leaves the destination as it was.
 class PendingFile {

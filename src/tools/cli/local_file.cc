@@ -177,6 +177,12 @@ Result<LocalFile> LocalFile::MakeDirectory(const std::string& name, mode_t permi
   return OpenEntry(name, O_PATH | O_DIRECTORY);
 }
 
+Result<> LocalFile::RemoveEntry(const std::string& name) const {
+  RETURN_IF_ERROR(CheckName(name));
+  const Result<> removed = CheckCall(unlinkat(GetDescriptor(), name.c_str(), 0), name);
+  return HasErrorCode(removed, ENOENT) ? Result<>() : removed;
+}
+
 Result<> LocalFile::ClearModeBits(mode_t bits) const {
   const Result<> changed =
       CheckCall(fchmodat(GetDescriptor(), ".", GetStatus().st_mode & ALLPERMS & ~bits, 0));

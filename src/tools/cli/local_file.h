@@ -57,6 +57,8 @@ class LocalFile {
   // Creates the directory if it is absent, and opens it.
   Result<LocalFile> MakeDirectory(const std::string& name, mode_t permissions,
                                   bool* is_created = nullptr) const;
+  // Unlinks anything but a directory. The name may be absent.
+  Result<> RemoveEntry(const std::string& name) const;
   Result<> ClearModeBits(mode_t bits) const;
 
   // REQUIRES: OpenSource has opened a symbolic link.

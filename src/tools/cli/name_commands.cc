@@ -1,6 +1,10 @@
 // mendfs mkdir, mendfs mv, mendfs rm.
+#include <deque>
+
 #include "base/task_group.h"
+#include "client/operations/unlink.h"
 #include "client/transaction/entries.h"
+#include "rpc/retry.h"
 #include "tools/cli/file_client.h"
 #include "tools/cli/terminal.h"
 
@@ -8,6 +12,8 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxConcurrentUnlinks = 256;
+// Deeper directories are checked at intervals, which keeps the time linear.
+constexpr size_t kMaxLeasedDepth = 256;
 
 struct MakeDirectoryArguments {
   std::vector<std::string> paths;
@@ -51,14 +57,7 @@ Task<Result<>> MovePath(FileClient& client, const MoveArguments& arguments) {
                             arguments.keeps_existing ? RenameMode::kNoReplace : RenameMode::kReplace);
 }
 
-Task<Result<>> RemoveListedFile(FileClient& client, Location location) {
-  const Result<> result = co_await Unlink(client.session, client.credentials, location);
-  ++client.file_count;
-  co_return HasErrorCode(result, ENOENT) ? Result<>() : AddPath(location.name, result);
-}
-
-// Removes nothing below a directory that has been moved out of the tree, apart from the unlinks in flight and
-// those before the next check.
+// Sends no unlink below a directory that has been moved out of the tree.
 class TreeRemoval {
  public:
   explicit TreeRemoval(FileClient& client) : client_(client) {}
@@ -79,6 +78,11 @@ class TreeRemoval {
     FileId directory_id = 0;
   };
 
+  struct LeasedName {
+    Key key;
+    Version version;
+  };
+
   Task<Result<>> CheckComponent(const Component& component) {
     CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
                         co_await LookUpEntry(client_.session, client_.credentials, component.location));
@@ -86,7 +90,38 @@ class TreeRemoval {
     co_return MakeError(ENOENT, "the directory has been replaced");
   }
 
-  // The interval grows with the depth, which keeps the time linear. A failed check stays due.
+  // Returns the names of the path that are held under a lease.
+  Task<Result<std::vector<LeasedName>>> LeasePath(size_t depth) {
+    std::vector<LeasedName> names;
+    for (size_t index = 0; index < std::min(depth, kMaxLeasedDepth); ++index) {
+      const Component& component = path_[index];
+      CO_RETURN_IF_ERROR(co_await CheckComponent(component));
+      Key key = MakeEntryKey(component.location.directory_id, component.location.name);
+      if (const SnapshotPointer entry = client_.session.reader.FindLeasedValue(key))
+        names.push_back({std::move(key), entry->version});
+    }
+    co_return names;
+  }
+
+  // A move recalls the lease on its source before it commits.
+  bool AreUnchanged(std::span<const LeasedName> names) {
+    return std::ranges::all_of(names, [this](const LeasedName& name) {
+      const SnapshotPointer entry = client_.session.reader.FindLeasedValue(name.key);
+      return entry != nullptr && entry->version == name.version;
+    });
+  }
+
+  Task<Result<>> RemoveListedFile(Location location, size_t depth) {
+    const Result<> result = co_await RetryWhile(client_.session.cluster, EAGAIN, [&]() -> Task<Result<>> {
+      CO_ASSIGN_OR_RETURN(const std::vector<LeasedName> names, co_await LeasePath(depth));
+      co_return co_await UnlinkIf(client_.session, client_.credentials, location,
+                                  [&] { return AreUnchanged(names); });
+    });
+    ++client_.file_count;
+    co_return HasErrorCode(result, ENOENT) ? Result<>() : AddPath(location.name, result);
+  }
+
+  // The interval grows with the depth. A failed check stays due.
   Task<Result<>> CheckPathIfDue() {
     if (++unchecked_count_ < std::max(kMaxConcurrentUnlinks, path_.size())) co_return {};
     for (const Component& component : path_) CO_RETURN_IF_ERROR(co_await CheckComponent(component));
@@ -109,7 +144,7 @@ class TreeRemoval {
           if (!HasErrorCode(removed, ENOENT)) CO_RETURN_IF_ERROR(AddPath(entry.name, removed));
           CO_RETURN_IF_ERROR(co_await CheckComponent(path_.back()));
         } else {
-          unlinks.Spawn(RemoveListedFile(client_, {directory_id, entry.name}));
+          unlinks.Spawn(RemoveListedFile({directory_id, entry.name}, path_.size()));
         }
       }
       co_return {};
@@ -120,7 +155,7 @@ class TreeRemoval {
   }
 
   FileClient& client_;
-  std::vector<Component> path_;
+  std::deque<Component> path_;  // Running unlinks refer to its elements.
   size_t unchecked_count_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "tools/cli/file_client.h"
 #include "tools/cli/local_file.h"
 #include "tools/cli/source_reader.h"
+#include "tools/cli/time_argument.h"
 
 namespace mendfs {
 namespace {
@@ -22,6 +23,7 @@ struct PutArguments {
   std::string destination;
   bool is_recursive = false;
   bool is_archive = false;
+  std::optional<std::string> removed_since_text;
   bool keeps_existing = false;
 };
 
@@ -198,9 +200,16 @@ void AddPutCommand(CLI::App& app) {
                    "Keep owners, times, links, holes and extended attributes, and skip unchanged files. For "
                    "a directory, DESTINATION itself becomes the copy");
   put.add_flag("-n,--no-replace", arguments->keeps_existing, "Fail if a file exists")->excludes(archive_flag);
-  SetFileAction(put, [arguments](FileClient& client) {
-    return arguments->is_archive ? UploadArchive(client, arguments->source, arguments->destination)
-                                 : PutPath(client, *arguments);
+  put.add_option("--removed-since", arguments->removed_since_text,
+                 "Also restore the removed files of a backup that `get -a` has first missed from this local "
+                 "time on, such as \"2027-01-31 14:30\", or within this age, such as 48h")
+      ->type_name("TIME")
+      ->needs(archive_flag);
+  SetFileAction(put, [arguments](FileClient& client) -> Task<Result<>> {
+    if (!arguments->is_archive) co_return co_await PutPath(client, *arguments);
+    CO_ASSIGN_OR_RETURN(const std::optional<WallTime> min_removal_time,
+                        ParseRemovalTime(arguments->removed_since_text, "--removed-since"));
+    co_return co_await UploadArchive(client, arguments->source, arguments->destination, min_removal_time);
   });
 }
 

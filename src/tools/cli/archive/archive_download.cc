@@ -1,13 +1,18 @@
 #include "tools/cli/archive/archive_download.h"
 
+#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <unistd.h>
+
+#include <mutex>
+#include <set>
 
 #include "base/task_group.h"
 #include "client/directory/read_shards.h"
 #include "client/permissions.h"
 #include "tools/cli/archive/file_download.h"
 #include "tools/cli/archive/local_metadata.h"
+#include "tools/cli/archive/removed_names.h"
 #include "tools/cli/archive/tree_copy.h"
 
 namespace mendfs {
@@ -30,6 +35,7 @@ class DirectoryDownload final : public DirectoryCopy {
     CO_RETURN_IF_ERROR(co_await client.RunBlocking(
         [&] { return download->PrepareDestination(location, client.credentials); }));
     download->top_directory_ = parent != nullptr ? parent->top_directory_ : download->destination_;
+    download->parent_ = parent;
     if (parent != nullptr) download->path_ = parent->path_ + location.name + "/";
     co_return download;
   }
@@ -37,7 +43,11 @@ class DirectoryDownload final : public DirectoryCopy {
   Task<Result<std::vector<std::string>>> ListNextNames(FileClient& client) override {
     Result<std::vector<DirectoryEntry>> entries =
         co_await ReadDirectory(client.session, source_.attributes.file_id, cursor_);
-    if (HasErrorCode(entries, ESTALE) || HasErrorCode(entries, ENOENT)) co_return std::vector<std::string>();
+    if (parent_ != nullptr && (HasErrorCode(entries, ESTALE) || HasErrorCode(entries, ENOENT))) {
+      CO_RETURN_IF_ERROR(co_await parent_->CheckNameChanged(client, source_path_.filename(),
+                                                            source_.attributes.file_id, entries.error()));
+      entries = std::vector<DirectoryEntry>();
+    }
     CO_RETURN_IF_ERROR(AddPath(source_path_, entries.map([](const auto& /*page*/) {})));
     std::vector<std::string> names;
     names.reserve(entries->size());
@@ -45,6 +55,7 @@ class DirectoryDownload final : public DirectoryCopy {
       if (IsDotName(entry.name)) co_return MakeError(EINVAL, "invalid file name {:?}", entry.name);
       names.push_back(std::move(entry.name));
     }
+    is_listed_ = names.empty();
     co_return names;
   }
 
@@ -54,7 +65,9 @@ class DirectoryDownload final : public DirectoryCopy {
     const auto copy_name = [&](const std::string& name) -> Task<> {
       const Result<> result = co_await RetryWhileStale(
           name, [&] { return CopyFile(client, name, defers_large_files, deferred); });
-      if (!result) state_.ReportFailure(AddPath(source_path_ / name, result.error()));
+      if (result) co_return;
+      MarkPresent(name);
+      state_.ReportFailure(AddPath(source_path_ / name, result.error()));
     };
     TaskGroup downloads(client.session.scheduler);
     for (const std::string& name : names) downloads.Spawn(copy_name(name));
@@ -64,17 +77,14 @@ class DirectoryDownload final : public DirectoryCopy {
 
   Task<Result<std::unique_ptr<DirectoryCopy>>> OpenSubdirectory(FileClient& client,
                                                                 std::string name) override {
-    CO_ASSIGN_OR_RETURN(const std::optional<DirectoryEntry> entry,
-                        AddPath(source_path_ / name, co_await FindEntry(client, name)));
-    if (!entry) co_return nullptr;
-    auto child =
-        co_await Open(client, state_, entry->file_id, source_path_ / name, {destination_, name}, this);
-    if (HasErrorCode(child, ESTALE)) co_return nullptr;
+    auto child = co_await RetryWhileStale(name, [&] { return OpenCurrentSubdirectory(client, name); });
+    if (!child || *child != nullptr) MarkPresent(name);
     co_return child;
   }
 
   Task<Result<>> Finish(FileClient& client) override {
     co_return co_await client.RunBlocking([this]() -> Result<> {
+      if (is_listed_ && !is_new_) RETURN_IF_ERROR(RecordRemovedNames());
       ASSIGN_OR_RETURN(const FileMetadata current,
                        destination_.Reopen(O_PATH).and_then(
                            [](const LocalFile& file) { return ReadLocalMetadata(file); }));
@@ -102,12 +112,62 @@ class DirectoryDownload final : public DirectoryCopy {
   // Blocks. An existing directory gets its new owner and mode before any new file is visible in it.
   Result<> PrepareDestination(const LocalLocation& location, const Credentials& credentials) {
     ASSIGN_OR_RETURN(destination_, location.directory.MakeDirectory(location.name, S_IRWXU, &is_new_));
+    RETURN_IF_ERROR(state_.destination_sync.AddDirectory(destination_));
     if (is_new_) return {};
     ASSIGN_OR_RETURN(const FileMetadata current, ReadLocalMetadata(destination_));
     const FileMetadata writable = source_.AddWritePermission(credentials);
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, destination_.ListNames());
+    absent_names_.insert(names.begin(), names.end());
+    ASSIGN_OR_RETURN(previous_removed_names_, ReadRemovedNames(destination_));
+    has_new_access_ = !current.HasSameAccess(source_);
     // The caller may be able to fill a directory of another user. Finish reports the failure.
     if (!current.HasSameAccess(writable)) std::ignore = WriteLocalMetadata(destination_, current, writable);
     return {};
+  }
+
+  void MarkPresent(const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    absent_names_.erase(name);
+  }
+
+  // Blocks. Also removes what an interrupted run has left.
+  Result<> RecordRemovedNames() {
+    const WallTime now = absl::GetCurrentTimeNanos();
+    RemovedNames names;
+    for (const std::string& name : absent_names_) {
+      if (IsTemporaryName(name)) {
+        RETURN_IF_ERROR(destination_.RemoveEntry(name));
+      } else if (name != kRemovedNamesFile) {
+        const auto previous = previous_removed_names_.find(name);
+        names[name] = previous != previous_removed_names_.end() ? previous->second : now;
+      }
+    }
+    if (names == previous_removed_names_ && !has_new_access_) return {};
+    return WriteRemovedNames(destination_, source_, names);
+  }
+
+  // `error` proves the removal of a subdirectory only if `name` no longer leads to it.
+  Task<Result<>> CheckNameChanged(FileClient& client, std::string name, FileId directory_id,
+                                  const Error& error) const {
+    CO_ASSIGN_OR_RETURN(const std::optional<DirectoryEntry> entry,
+                        AddPath(source_path_ / name, co_await FindEntry(client, name)));
+    if (!entry || entry->file_id != directory_id) co_return {};
+    co_return tl::unexpected(AddPath(
+        source_path_ / name,
+        Error{EIO, fmt::format("the directory exists, and cannot be copied: {}", FormatError(error))}));
+  }
+
+  // Fails with ESTALE if the name has changed meanwhile.
+  Task<Result<std::unique_ptr<DirectoryCopy>>> OpenCurrentSubdirectory(FileClient& client,
+                                                                       const std::string& name) {
+    CO_ASSIGN_OR_RETURN(const std::optional<DirectoryEntry> entry,
+                        AddPath(source_path_ / name, co_await FindEntry(client, name)));
+    if (!entry) co_return nullptr;
+    auto child =
+        co_await Open(client, state_, entry->file_id, source_path_ / name, {destination_, name}, this);
+    if (HasErrorCode(child, ESTALE))
+      CO_RETURN_IF_ERROR(co_await CheckNameChanged(client, name, entry->file_id, child.error()));
+    co_return child;
   }
 
   // Returns nothing if the name or its directory has been removed.
@@ -122,6 +182,7 @@ class DirectoryDownload final : public DirectoryCopy {
                           DeferredNames& deferred) {
     CO_ASSIGN_OR_RETURN(const std::optional<DirectoryEntry> entry, co_await FindEntry(client, name));
     if (!entry) co_return {};
+    if (name == kRemovedNamesFile) co_return MakeError(EINVAL, "the name is reserved in a backup");
     if (S_ISDIR(entry->type)) {
       deferred.directories.push_back(name);
       co_return {};
@@ -134,6 +195,7 @@ class DirectoryDownload final : public DirectoryCopy {
     const DownloadTarget target{{destination_, name}, top_directory_, path_ + name, !is_new_};
     CO_ASSIGN_OR_RETURN(const CopyAction action,
                         co_await DownloadFile(client, state_, entry->file_id, inode, target));
+    MarkPresent(name);
     state_.CountFile(action);
     co_return {};
   }
@@ -145,8 +207,22 @@ class DirectoryDownload final : public DirectoryCopy {
   LocalFile destination_;
   LocalFile top_directory_;
   std::string path_;  // Relative to `top_directory_`, with a trailing slash unless it is empty.
+  const DirectoryDownload* parent_ = nullptr;
   bool is_new_ = false;
+  bool is_listed_ = false;
+  bool has_new_access_ = false;
+  RemovedNames previous_removed_names_;
+  std::mutex mutex_;
+  // Those of the destination that the source has not yet been seen to have. Guarded by mutex_ until Finish.
+  std::set<std::string> absent_names_;
 };
+
+Task<Result<>> FinishDownload(FileClient& client, ArchiveState& state) {
+  const Result<> synced =
+      co_await client.RunBlocking([&] { return state.destination_sync.SyncFileSystems(); });
+  if (!synced) state.ReportFailure(synced.error());
+  co_return state.PrintSummary();
+}
 
 }  // namespace
 
@@ -166,18 +242,21 @@ Task<Result<>> DownloadArchive(FileClient& client, std::string source, std::file
     CO_ASSIGN_OR_RETURN(
         const std::unique_ptr<DirectoryCopy> directory,
         co_await DirectoryDownload::Open(client, state, entry.file_id, source, location, nullptr));
-    co_return co_await CopyTree(client, state, *directory);
+    CO_RETURN_IF_ERROR(co_await CopyTree(client, state, *directory));
+    co_return co_await FinishDownload(client, state);
   }
   if (!destination.has_filename() && location.directory.GetPath() != destination)
     co_return tl::unexpected(AddPath(destination, Error{ENOENT}));
   CO_ASSIGN_OR_RETURN(const InodePointer inode,
                       AddPath(source, co_await ReadInode(client.session, entry.file_id)));
   client.total_bytes = inode->size;
+  CO_RETURN_IF_ERROR(
+      co_await client.RunBlocking([&] { return state.destination_sync.AddDirectory(location.directory); }));
   const DownloadTarget target{location, location.directory, location.name};
   CO_ASSIGN_OR_RETURN(const CopyAction action,
                       AddPath(source, co_await DownloadFile(client, state, entry.file_id, inode, target)));
   state.CountFile(action);
-  co_return state.PrintSummary();
+  co_return co_await FinishDownload(client, state);
 }
 
 }  // namespace mendfs

@@ -6,6 +6,7 @@
 #include "client/directory/read_shards.h"
 #include "client/transaction/materialize.h"
 #include "tools/cli/archive/file_upload.h"
+#include "tools/cli/archive/removed_names.h"
 #include "tools/cli/archive/tree_copy.h"
 
 namespace mendfs {
@@ -37,7 +38,7 @@ class DirectoryUpload final : public DirectoryCopy {
 
   Task<Result<std::vector<std::string>>> ListNextNames(FileClient& client) override {
     if (std::exchange(is_listed_, true)) co_return std::vector<std::string>();
-    co_return co_await client.RunBlocking([this] { return source_.file.ListNames(); });
+    co_return co_await client.RunBlocking([this] { return ListSourceNames(); });
   }
 
   Task<DeferredNames> CopyFiles(FileClient& client, std::span<const std::string> names,
@@ -94,6 +95,35 @@ class DirectoryUpload final : public DirectoryCopy {
 
   FileId GetDestinationId() const { return destination_.attributes.file_id; }
 
+  // Blocks.
+  Result<std::vector<std::string>> ListSourceNames() const {
+    ASSIGN_OR_RETURN(std::vector<std::string> names, source_.file.ListNames());
+    if (std::erase(names, kRemovedNamesFile) == 0) return names;
+    ASSIGN_OR_RETURN(const RemovedNames removed_names, ReadRemovedNames(source_.file));
+    state_.CountRemovedNames(std::erase_if(names, [&](const std::string& name) {
+      const auto removed = removed_names.find(name);
+      return removed != removed_names.end() && removed->second < state_.min_removal_time.value_or(INT64_MAX);
+    }));
+    return names;
+  }
+
+  // Removes what an interrupted run has left.
+  Task<Result<>> RemoveTemporaryNames(FileClient& client) const {
+    const auto remove_names = [&](std::vector<DirectoryEntry> entries) -> Task<Result<>> {
+      for (const DirectoryEntry& entry : entries) {
+        if (S_ISDIR(entry.type) || !IsTemporaryName(entry.name)) continue;
+        CO_ASSIGN_OR_RETURN(const std::optional<struct stat> source,
+                            co_await client.RunBlocking([&] { return source_.file.FindEntry(entry.name); }));
+        if (source) continue;
+        const Result<> removed =
+            co_await Unlink(client.session, client.credentials, {GetDestinationId(), entry.name});
+        if (!HasErrorCode(removed, ENOENT)) CO_RETURN_IF_ERROR(removed);
+      }
+      co_return {};
+    };
+    co_return co_await VisitDirectory(client, GetDestinationId(), remove_names);
+  }
+
   // Blocks. Adds `name` to `deferred` or `sources`.
   Result<> OpenSource(const std::string& name, const Credentials& credentials, bool defers_large_files,
                       DeferredNames& deferred,
@@ -136,6 +166,8 @@ class DirectoryUpload final : public DirectoryCopy {
                           co_await GetAttributes(client.session, GetDestinationId()));
       if (current.modification_time == source_.metadata.attributes.modification_time) co_return {};
     }
+    // An interrupted run has not set the time.
+    if (!is_new_) CO_RETURN_IF_ERROR(co_await RemoveTemporaryNames(client));
     co_return co_await WriteClusterMetadata(client, destination_, source_.metadata);
   }
 
@@ -148,7 +180,8 @@ class DirectoryUpload final : public DirectoryCopy {
 
 }  // namespace
 
-Task<Result<>> UploadArchive(FileClient& client, std::filesystem::path source, std::string destination) {
+Task<Result<>> UploadArchive(FileClient& client, std::filesystem::path source, std::string destination,
+                             std::optional<WallTime> min_removal_time) {
   CO_ASSIGN_OR_RETURN(const LocalFile file,
                       co_await client.RunBlocking([&] { return LocalFile::OpenArgument(source, O_PATH); }));
   const bool is_directory = S_ISDIR(file.GetStatus().st_mode);
@@ -163,10 +196,12 @@ Task<Result<>> UploadArchive(FileClient& client, std::filesystem::path source, s
                       AddPath(destination, co_await ResolvePath(client.session, client.credentials,
                                                                 destination, /*follows_last=*/is_directory)));
   ArchiveState state(client);
+  state.min_removal_time = min_removal_time;
   if (is_directory) {
     CO_ASSIGN_OR_RETURN(const std::unique_ptr<DirectoryCopy> directory,
                         co_await DirectoryUpload::Open(client, state, file, location, /*may_exist=*/true));
-    co_return co_await CopyTree(client, state, *directory);
+    CO_RETURN_IF_ERROR(co_await CopyTree(client, state, *directory));
+    co_return state.PrintSummary();
   }
   CO_ASSIGN_OR_RETURN(UploadSource upload, co_await client.RunBlocking([&] {
     return file.Reopen(O_RDONLY).and_then(

@@ -30,7 +30,7 @@ class FileDownload {
     if (S_ISREG(inode_->mode)) CO_RETURN_IF_ERROR(CheckPermission(client_.credentials, *inode_, R_OK));
     if (target_.may_exist)
       CO_RETURN_IF_ERROR(co_await client_.RunBlocking([this] { return ReadExistingFile(); }));
-    co_return co_await state_.CopyOrLink(
+    co_return co_await state_.hard_links.CopyOrLink(
         client_.session.scheduler, metadata_, [this] { return CopyFirstName(); },
         [this](const CopiedFile& first_copy) { return LinkFurtherName(first_copy); });
   }
@@ -48,7 +48,8 @@ class FileDownload {
   }
 
   Task<Result<CopiedFile>> CopyFirstName() {
-    CopiedFile copy{ChooseCopyAction(metadata_, existing_, client_.credentials), 0, target_.path};
+    CopiedFile copy{state_.hard_links.ChooseAction(metadata_, existing_, client_.credentials), 0,
+                    target_.path};
     if (copy.action == CopyAction::kCopy || !existing_) {
       CO_ASSIGN_OR_RETURN(copy.file_id,
                           co_await (S_ISREG(inode_->mode) ? CopyRegularFile() : CopySpecialFile()));

@@ -2,8 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "client/change_times.h"
 #include "client/inodes.h"
 #include "client/transaction/materialize.h"
+#include "protocol/value_rules.h"
 #include "tools/cli/archive/local_metadata.h"
 
 namespace mendfs {
@@ -80,30 +82,29 @@ Task<Result<std::optional<FileMetadata>>> FindClusterMetadata(FileClient& client
 Task<Result<>> WriteClusterMetadata(FileClient& client, const FileMetadata& current,
                                     const FileMetadata& metadata) {
   const FileId file_id = current.attributes.file_id;
-  const Attributes& attributes = metadata.attributes;
-  AttributeChanges changes{.user_id = attributes.user_id,
-                           .group_id = attributes.group_id,
-                           .access_time = attributes.access_time,
-                           .modification_time = attributes.modification_time};
-  if (!S_ISLNK(attributes.mode)) changes.mode = attributes.mode & ALLPERMS;
-  // The new mode with the previous ACL could grant what neither version does.
-  const bool changes_acl = !current.HasSameAccessAcl(metadata);
-  if (changes_acl) changes.mode = attributes.mode & ALLPERMS & ~kNonOwnerBits;
-  CO_RETURN_IF_ERROR(co_await SetAttributes(client.session, client.credentials, file_id, changes));
-  const Credentials root;  // The caller owns the file, and could give itself the write permission.
-  for (const ExtendedAttribute& attribute : current.extended_attributes) {
-    if (metadata.HasExtendedAttribute(attribute.name)) continue;
-    CO_RETURN_IF_ERROR(co_await SetExtendedAttribute(client.session, root, file_id, attribute.name,
-                                                     std::nullopt, ExistenceCondition::kNone));
-  }
-  for (const ExtendedAttribute& attribute : metadata.extended_attributes) {
-    CO_RETURN_IF_ERROR(co_await SetExtendedAttribute(client.session, root, file_id, attribute.name,
-                                                     attribute.value, ExistenceCondition::kNone));
-  }
-  if (changes_acl) {
-    const AttributeChanges mode_change{.mode = attributes.mode & ALLPERMS};
-    CO_RETURN_IF_ERROR(co_await SetAttributes(client.session, client.credentials, file_id, mode_change));
-  }
+  const uint32_t caller_id = client.credentials.user_id;
+  // In one update, because a mixture of two versions could exceed a limit, or grant what neither does.
+  const auto replace_access = [&](Proposal& proposal, const Inode& inode) -> Result<> {
+    if (caller_id != 0 && caller_id != inode.user_id) return MakeError(EPERM);
+    Inode changed = metadata.MakeInodeAttributes();
+    changed.access_time = inode.access_time;
+    changed.modification_time = inode.modification_time;
+    for (const ExtendedAttribute& attribute : inode.extended_attributes) {
+      if (caller_id != 0 && IsTrustedAttributeName(attribute.name))
+        changed.extended_attributes.push_back(attribute);
+    }
+    RETURN_IF_ERROR(CheckAttributeBytes(changed.extended_attributes));
+    RETURN_IF_ERROR(proposal.RequireSpace(changed.extended_attributes.empty() ? SpaceNeed::kInPlaceChange
+                                                                              : SpaceNeed::kData));
+    CopyInodeAttributes(changed, ModifyInode(proposal));
+    AdvanceChangeTime(client.session, ModifyInode(proposal));
+    return {};
+  };
+  if (!current.HasSameAccess(metadata))
+    CO_RETURN_IF_ERROR(co_await UpdateInode(client.session, file_id, replace_access));
+  const AttributeChanges times{.access_time = metadata.attributes.access_time,
+                               .modification_time = metadata.attributes.modification_time};
+  CO_RETURN_IF_ERROR(co_await SetAttributes(client.session, client.credentials, file_id, times));
   co_return {};
 }
 
@@ -116,7 +117,12 @@ Task<Result<CopyAction>> UploadFile(FileClient& client, ArchiveState& state, Upl
   if (existing && S_ISDIR(existing->attributes.mode))
     co_return MakeError(EISDIR, "the destination is a directory");
   const auto copy = [&]() -> Task<Result<CopiedFile>> {
-    const CopyAction action = ChooseCopyAction(source.metadata, existing, client.credentials);
+    CopyAction action = state.hard_links.ChooseAction(source.metadata, existing, client.credentials);
+    if (action != CopyAction::kCopy && existing) {
+      CO_ASSIGN_OR_RETURN(const bool has_lost_data,
+                          co_await state.lost_data.HasLostData(client.session, existing->attributes));
+      if (has_lost_data) action = CopyAction::kCopy;
+    }
     if (action == CopyAction::kCopy || !existing) {
       CO_ASSIGN_OR_RETURN(const FileId file_id, co_await CreateCopy(client, state, source, location));
       co_return CopiedFile{action, file_id};
@@ -132,7 +138,7 @@ Task<Result<CopyAction>> UploadFile(FileClient& client, ArchiveState& state, Upl
     }));
     co_return CopyAction::kCopy;
   };
-  co_return co_await state.CopyOrLink(client.session.scheduler, source.metadata, copy, link);
+  co_return co_await state.hard_links.CopyOrLink(client.session.scheduler, source.metadata, copy, link);
 }
 
 }  // namespace mendfs

@@ -133,7 +133,7 @@ Task<Result<>> CopyTree(FileClient& client, ArchiveState& state, DirectoryCopy& 
   if (state.IsStoppedByOutage()) pool->SkipDrain();
   // This session answers the recalls of its leases meanwhile.
   co_await client.workers.Execute([&pool] { pool.reset(); });
-  co_return state.PrintSummary();
+  co_return {};
 }
 
 }  // namespace mendfs

@@ -38,7 +38,7 @@ class DirectoryCopy {
   virtual Task<Result<>> Finish(FileClient& client) = 0;
 };
 
-// Copies everything below `directory`, and prints the summary.
+// Copies everything below `directory`, and reports the failures to `state`.
 Task<Result<>> CopyTree(FileClient& client, ArchiveState& state, DirectoryCopy& directory);
 
 }  // namespace mendfs
