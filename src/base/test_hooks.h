@@ -169,6 +169,11 @@ enum class SafetyRule : uint8_t {
   kTrashChecksLink,                // A removal is final for a file that has just taken the name.
   kTrashHidesFailedRemovals,       // A restore gives a second name to a file that was never removed.
   kTrashExpiryNeedsBothClocks,     // The removals of a client whose wall clock is behind expire early.
+  kTrashAgeOmitsOutages,           // An item expires while all servers are stopped.
+  kPurgeRereadsRetention,          // A running purge ignores a raised trash_seconds.
+  kSpacePurgeCountsOrphans,        // The purge for space repeats until its files are deleted.
+  kSpacePurgeNeedsClaim,           // Two keepers purge for the same space.
+  kTrashRecordNeedsPin,            // A file is deleted before one of its items has expired.
   kRestoreChecksDirectory,         // A file returns into a directory that more users can read.
   kRenameLabelsFile,               // A new project misses a file that is renamed during its walk.
   kLabelingWaitsForCalls,          // It misses a file whose create has read the directory before the walk.

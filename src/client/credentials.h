@@ -68,10 +68,12 @@ struct Credentials {
   bool accepts_kernel_check = true;
   std::optional<uint64_t> lock_intent_clock;  // Set during ApplyGuardedChange.
   bool may_use_registry = false;              // See kRegistryName in protocol/projects.h.
+  uint32_t thread_id = 0;                     // Of a mount's caller, if the kernel names it.
 
   // For a file other than the one that the kernel has checked.
   Credentials IgnoreKernelCheck() const {
-    return {user_id, group_id, has_supplementary_group, caller, false, lock_intent_clock, may_use_registry};
+    return {user_id, group_id,          has_supplementary_group, caller,
+            false,   lock_intent_clock, may_use_registry,        thread_id};
   }
 };
 

@@ -34,8 +34,10 @@ Request::Request(Adapter& adapter, fuse_req_t handle, NodeId node_id, CallContex
       session(adapter.session),
       handle(handle),
       caller(adapter, handle, node_id),
-      credentials{
-          .user_id = fuse_req_ctx(handle)->uid, .group_id = fuse_req_ctx(handle)->gid, .caller = &caller} {
+      credentials{.user_id = fuse_req_ctx(handle)->uid,
+                  .group_id = fuse_req_ctx(handle)->gid,
+                  .caller = &caller,
+                  .thread_id = static_cast<uint32_t>(fuse_req_ctx(handle)->pid)} {
   if (caller.IsSquashed()) credentials.user_id = credentials.group_id = kSquashedId;
   if (ThreadHistory* history = adapter.threads.Find(MakeThreadKey(GetThreadId()))) {
     created_file = std::exchange(history->created_file, std::nullopt);

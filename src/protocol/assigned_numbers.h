@@ -12,6 +12,7 @@ namespace mendfs {
 // level. Level 0 is that of release 0.3.0.
 inline constexpr FeatureLevel kNextFeatureLevel = 1;
 
+inline constexpr FeatureLevel kTrashPinsLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kRepairFlagsLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kCreatorLeasesLevel = kNextFeatureLevel;
 inline constexpr FeatureLevel kNarrowDirectoriesLevel = kNextFeatureLevel;

@@ -81,6 +81,9 @@ inline constexpr size_t kMaxNewBlobBytes = size_t{12} << 20U;
 
 inline constexpr uint64_t kMaxFileBytes = INT64_MAX;
 inline constexpr size_t kMaxLinkCount = 8192;
+// With the links in the trash, of which release 0.3.0 has stored up to kMaxLinkCount.
+inline constexpr size_t kMaxLinkIdCount = (2 * kMaxLinkCount) + 1024;
+inline constexpr size_t kMaxKeeperStateBytes = 8192;
 inline constexpr size_t kMaxExtendedAttributeBytes = 4096;  // Names included.
 inline constexpr size_t kMaxProjectSettingsBytes = 512;
 inline constexpr size_t kMaxLockHolderCount = 256;

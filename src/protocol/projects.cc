@@ -18,6 +18,13 @@ inline constexpr auto kFields<ProjectSettings> = std::tuple{
 };
 
 template <>
+inline constexpr auto kFields<RootAncestor> = std::tuple{
+    Field{1, &RootAncestor::directory_id},
+    Field{2, &RootAncestor::name},
+    Field{3, &RootAncestor::directory},
+};
+
+template <>
 inline constexpr auto kFields<Removal> = std::tuple{
     Field{1, &Removal::directory_id},
     Field{2, &Removal::name},
@@ -31,6 +38,12 @@ inline constexpr auto kFields<Removal> = std::tuple{
     Field{10, &Removal::trash_seconds},
     Field{11, &Removal::directory_modification_time},
     Field{12, &Removal::removed_directory},
+    Field{13, &Removal::pinned_file_type},
+    Field{14, &Removal::is_pin},
+    Field{15, &Removal::remover_id},
+    Field{16, &Removal::is_by_creator},
+    Field{17, &Removal::is_last_name},
+    Field{18, &Removal::ancestors},
 };
 
 std::string EncodeProjectSettings(const ProjectSettings& settings) {
@@ -56,7 +69,9 @@ std::string EncodeRemoval(const Removal& removal) {
 
 Result<Removal> DecodeRemoval(std::string_view bytes) {
   ASSIGN_OR_RETURN(Removal removal, DecodeTagged<Removal>(bytes));
-  if (!CheckName(removal.name) || IsDotName(removal.name) || removal.trash_seconds > kMaxTrashSeconds)
+  const auto is_invalid = [](const std::string& name) { return !CheckName(name) || IsDotName(name); };
+  if (is_invalid(removal.name) || std::ranges::any_of(removal.ancestors, is_invalid, &RootAncestor::name) ||
+      removal.trash_seconds > kMaxTrashSeconds)
     return MakeError(EBADMSG, "a removal in the trash has an invalid name or trash_seconds");
   return removal;
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "protocol/value.h"
 
@@ -34,6 +35,14 @@ struct ProjectSettings {
   bool HasQuota() const { return max_bytes != 0 || max_files != 0; }
 };
 
+// A directory above the removed root of a project. It may be in no trash once it is removed too.
+struct RootAncestor {
+  FileId directory_id = 0;
+  std::string name;
+  std::string directory;  // As Removal::removed_directory.
+  UnknownFields unknown_fields;
+};
+
 // Describes the removal that a link in a trash directory can undo. It may never have committed.
 struct Removal {
   FileId directory_id = 0;
@@ -45,11 +54,19 @@ struct Removal {
   uint32_t user_id = 0;
   std::string host_name;
   bool is_replacement = false;
-  uint64_t trash_seconds = 0;                // Applies once the project's root is gone.
+  uint64_t trash_seconds = 0;                // The setting at the removal.
   WallTime directory_modification_time = 0;  // Before the removal.
   // A removed directory is deleted. This is an encoded Value with its inode, and the link is to an empty
   // file.
   std::string removed_directory;
+  // If not 0, the link is to an empty file, and a TrashPin keeps the removed one, which has these S_IFMT
+  // bits.
+  uint32_t pinned_file_type = 0;
+  bool is_pin = false;         // The link undoes no removal. See TrashPin.
+  uint64_t remover_id = 0;     // The thread on the host, or the session. 0 in release 0.3.0.
+  bool is_by_creator = false;  // The remover had created the name.
+  bool is_last_name = false;
+  std::vector<RootAncestor> ancestors;  // Of a project's root, from its parent upwards.
   UnknownFields unknown_fields;
 };
 

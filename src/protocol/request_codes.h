@@ -86,6 +86,7 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<GetSlotMapRequest>{168},
     CodeOf<MergeSlotMapRequest>{169},
     CodeOf<ReadUsageRequest>{170},
+    CodeOf<MeasureFreeSpaceRequest>{180},
     CodeOf<GetHostTrafficRequest>{190},
     CodeOf<DescribeHostsRequest>{191},
 };

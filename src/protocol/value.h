@@ -50,6 +50,13 @@ struct DirectorySummary {
   UnknownFields unknown_fields;
 };
 
+// A link in the trash that keeps the file for the items that have no link of their own, up to `end_clock`.
+struct TrashPin {
+  OperationId link_id;
+  FileId trash_directory_id = 0;
+  Clock end_clock = 0;
+};
+
 struct Inode {
   uint32_t mode = 0;
   uint32_t user_id = 0;
@@ -90,6 +97,9 @@ struct Inode {
   Clock project_clock = 0;       // Of the change that set project_id. 0 for the creation.
   std::string project_settings;  // Of a project's root: encoded ProjectSettings. See protocol/projects.h.
   std::vector<OperationId> trash_link_ids;  // Those of link_ids whose entries are in a trash directory.
+  std::optional<TrashPin> trash_pin;        // The latest one. It counts only while trash_link_ids has it.
+  uint64_t trash_seconds = 0;               // Of a trash directory: its project's latest setting but 0.
+  std::string keeper_state;                 // Of the registry: an encoded KeeperState.
 
   UnknownFields unknown_fields;
 

@@ -57,6 +57,9 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{171, &Inode::project_clock},
     Field{172, &Inode::project_settings},
     Field{180, &Inode::trash_link_ids},
+    Field{181, &Inode::trash_pin},
+    Field{182, &Inode::trash_seconds},
+    Field{183, &Inode::keeper_state},
 };
 
 template <>

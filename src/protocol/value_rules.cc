@@ -72,8 +72,10 @@ Result<> CheckInode(const Inode& inode) {
   RETURN_IF_ERROR(CheckUnknownFields(inode));
   const uint64_t max_size = S_ISREG(inode.mode) ? kMaxFileBytes : inode.symlink_target.size();
   RETURN_IF_ERROR(CheckLimit(inode.size, max_size, "bytes as its size"));
-  RETURN_IF_ERROR(CheckLimit(inode.link_ids.size(), kMaxLinkCount, "links"));
-  RETURN_IF_ERROR(CheckLimit(inode.trash_link_ids.size(), kMaxLinkCount, "links in the trash"));
+  RETURN_IF_ERROR(CheckLimit(inode.CountNames(), kMaxLinkCount, "links"));
+  RETURN_IF_ERROR(CheckLimit(std::max(inode.link_ids.size(), inode.trash_link_ids.size()), kMaxLinkIdCount,
+                             "links with those in the trash"));
+  RETURN_IF_ERROR(CheckLimit(inode.keeper_state.size(), kMaxKeeperStateBytes, "bytes of keeper state"));
   RETURN_IF_ERROR(
       CheckLimit(inode.project_settings.size(), kMaxProjectSettingsBytes, "bytes of project settings"));
   RETURN_IF_ERROR(Require(S_ISREG(inode.mode) || !HasBlobs(inode.extent_map),

@@ -136,8 +136,8 @@ void EraseLink(Session& session, Proposal& proposal, const Link& link, const Rec
   if (current == nullptr || std::ranges::none_of(current->link_ids, is_removed)) return;
   auto& inode = proposal.Modify().GetOrCreate<Inode>();
   std::erase_if(inode.link_ids, is_removed);
-  std::erase_if(inode.trash_link_ids, is_removed);
-  AdvanceChangeTime(session, inode, receipt);
+  // Programs do not see a link in the trash.
+  if (std::erase_if(inode.trash_link_ids, is_removed) == 0) AdvanceChangeTime(session, inode, receipt);
 }
 
 Task<Result<>> RemoveLink(Session& session, Key commit_key, Receipt receipt) {

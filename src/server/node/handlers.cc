@@ -2,6 +2,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "cluster/layout.h"
+#include "server/heal/maintenance/free_space.h"
 #include "server/heal/maintenance/lost_announcements.h"
 #include "server/heal/membership/range_export.h"
 #include "server/heal/moves/import_accept.h"
@@ -456,6 +457,11 @@ Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const SkipPeerReque
 
 Task<Outcome<UsageReply>> Server::Handle(const Caller& /*caller*/, const ReadUsageRequest& request) {
   return usage_counter_.ReadUsage(request);
+}
+
+Task<Outcome<FreeSpaceReply>> Server::Handle(const Caller& /*caller*/,
+                                             const MeasureFreeSpaceRequest& request) {
+  co_return co_await MeasureFreeSpace(heal_context_, digests_, request);
 }
 
 Task<Outcome<TrackerId>> Server::Handle(const Caller& /*caller*/, const StartTrackerRequest& request) {

@@ -207,7 +207,7 @@ bool NeedsAdminKey(const Request& request) {
       ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest, ListOlderProgramsRequest,
       StoreFeatureLevelsRequest, GetPublicationAgeRequest, ListAnnouncedUnlinksRequest, ListBlobRangesRequest,
       ListPendingUnlinksRequest, StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest,
-      ListClosedSlotsRequest, ForwardImportRequest, ImportSlotStateRequest>(request);
+      ListClosedSlotsRequest, ForwardImportRequest, ImportSlotStateRequest, MeasureFreeSpaceRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {

@@ -127,6 +127,7 @@ class Server {
   Task<Outcome<ReadReply>> Handle(const Caller& caller, const PrepareRewriteRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const SkipPeerRequest& request);
   Task<Outcome<UsageReply>> Handle(const Caller& caller, const ReadUsageRequest& request);
+  Task<Outcome<FreeSpaceReply>> Handle(const Caller& caller, const MeasureFreeSpaceRequest& request);
   Task<Outcome<TrackerId>> Handle(const Caller& caller, const StartTrackerRequest& request);
   Task<Outcome<PollTrackerReply>> Handle(const Caller& caller, const PollTrackerRequest& request);
   Task<Outcome<int64_t>> Handle(const Caller& caller, const SetLeaseDeadlineRequest& request);
