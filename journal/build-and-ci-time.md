@@ -54,3 +54,22 @@ With `pytest -v`, xdist 3.1 can start a worker outside the main thread. Python 3
 
 All targets without ccache, one run each on an idle machine with 32 cores: 160 s and 77 CPU-minutes before, 96 s and 35 CPU-minutes after.
 That is 45%, and **misses the goal of a third**. Nearly every batch includes the header, so the rebuild costs almost a whole build. A precompiled header and `-O1` are the next steps.
+
+## Phases by the kind of load
+
+**Problem.** A review of the refused runs found that the first phase ran 24 cluster tests beside four builds, 16 ctest slots and clang-tidy. One failure among about 1,350 tests refuses a run.
+The "busy" phase put tests with limits of 1 s beside scenarios, and `-m sanitized` ignored that marker. Two tests hold a core with SCHED_FIFO for longer than their neighbours' leases.
+A cold run took 54 minutes and a warm one 37, and about 140 scripts of bugs had to be added.
+
+| option | verdict |
+|---|---|
+| Only niceness | It does not isolate. With autogroups, each server's `setsid` gives it a scheduler group, and all client processes share one with the compilers. |
+| Strictly serial phases | The phases of real processes mostly wait, so clang-tidy's hundreds of CPU-minutes would add to the whole. |
+| One ctest for all three builds | Not built: the builds have tests of the same names. |
+| Serial phases, with clang-tidy beside them under SCHED_IDLE on 3/4 of the cores | Chosen. It has no timeout and writes nothing, and it is stopped during the `realtime` phase. |
+
+The sanitized unit tests moved into the build phase. They had exceeded their timeouts there because they competed with everything; now the compilers have a lower priority than any test, and the three ctests have 42 slots in all.
+No test's limit, timing, workload or seed changed.
+
+The scripts of bugs run in their own mount, network and PID namespaces, so a timeout leaves nothing behind. A strict expected failure for each would refuse a run whenever one of them missed its race,
+so an open bug's script gets three attempts to show, and a failed set-up is a skip that the run lists at its end.

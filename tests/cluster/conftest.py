@@ -12,19 +12,40 @@ from local_cluster import Cluster, run_command, run_mendfs
 from routed_cluster import RoutedCluster
 from store_files import delete_volatile_watermarks
 
-BUSY_MODULES = {
-    "availability", "client_counters", "farm_load", "frame_load", "full_disks", "hung_disk", "kernel_limits",
-    "kernel_lock_queues", "kernel_name_races", "network", "recorded_runs", "scenarios", "silent_clients",
-    "sqlite_contention",
+# ./dev test runs the tests of each of these markers at a different time. setup.cfg describes them.
+SCHEDULING_MARKERS = ("exclusive", "realtime", "busy", "heavy_reproducer", "reproducer", "ordinary")
+MODULES_BY_MARKER = {
+    "busy": {
+        "farm_load", "frame_load", "full_disks", "kernel_limits", "kernel_name_races", "recorded_runs",
+        "scenarios", "sqlite_contention",
+    },
+    "realtime": {
+        "availability", "client_counters", "hung_disk", "kernel_cached_reads", "kernel_directory_moves",
+        "kernel_lock_queues", "kernel_page_leases", "kernel_saves", "network", "outage_wait", "path_walks",
+        "paused_machine", "silent_clients", "slow_servers",
+    },
 }
+# The tests of these modules take longest, and start first, in this order.
+LONG_MODULES = ["recorded_runs", "scenarios", "copy_safety", "growth", "package", "client_packages"]
+
+
+def get_module_name(item):
+    return item.path.stem.removeprefix("test_")
+
+
+def get_start_rank(item):
+    module_name = get_module_name(item)
+    return LONG_MODULES.index(module_name) if module_name in LONG_MODULES else len(LONG_MODULES)
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """Also marks the tests in tests/promises."""
+    """Gives each test without a scheduling marker that of its module. Also applies to tests/promises."""
+    markers_by_module = {name: marker for marker, names in MODULES_BY_MARKER.items() for name in names}
     for item in items:
-        if item.path.stem.removeprefix("test_") in BUSY_MODULES:
-            item.add_marker(pytest.mark.busy)
+        if not any(map(item.get_closest_marker, SCHEDULING_MARKERS)):
+            item.add_marker(markers_by_module.get(get_module_name(item), "ordinary"))
+    items.sort(key=get_start_rank)
 
 
 @pytest.fixture

@@ -71,6 +71,7 @@ def test_clusters_start_concurrently_and_stay_separate(start_cluster):
         assert os.listdir(cluster.mounts[0]) == [cluster.directory.name]
 
 
+@pytest.mark.busy
 def test_eighty_sets(start_cluster):
     cluster = start_cluster(80, 2)
     assert find_damaged_frames(cluster.mounts[1], publish_frames(cluster.mounts[0], "frame", 100)) == []

@@ -312,6 +312,7 @@ def test_store_after_the_last_close_survives_a_foreign_write_to_its_page(cluster
         wait_until(lambda: os.pread(other, 3, size - 3) == b"aAB", "both changes are stored")
 
 
+@pytest.mark.exclusive
 def test_growing_file_shows_no_zeros_beside_a_link_whose_thread_does_not_run(cluster):
     """The kernel applies the size in the reply to LINK when its thread runs again, however old it is then."""
     def link_forever():

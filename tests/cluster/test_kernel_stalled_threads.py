@@ -5,12 +5,15 @@ import os
 import signal
 import time
 
+import pytest
+
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code
 
 STALL_SECONDS = 0.7
 
 
+@pytest.mark.exclusive
 @expect_failure("the timeout of a cached name is relative, and starts in the caller", is_race=True)
 def test_old_name_is_gone_after_a_thread_has_stalled_in_its_lookup(cluster):
     def occupy_processor():
