@@ -1,20 +1,12 @@
-"""docs/known-issues.md names exactly the tests that are expected to fail, and the README counts its rows."""
+"""docs/known-issues.md names exactly the tests that are expected to fail, and the README every bug."""
 
 import ast
 import re
-from collections import Counter
 
 import pytest
 
-from local_cluster import REPOSITORY
-
-KNOWN_ISSUES_PATH = REPOSITORY / "docs/known-issues.md"
-
-
-def parse_table_rows(text):
-    """Returns the cells of each body row of the only Markdown table in `text`."""
-    lines = [line for line in text.splitlines() if line.startswith("|")]
-    return [[cell.strip() for cell in line.strip("|").split("|")] for line in lines[2:]]
+from bug_table import (BUG_CLASSES, KNOWN_ISSUES_PATH, README_PATH, REPOSITORY, REPRODUCER_DIRECTORY,
+                       format_readme, read_bugs)
 
 
 @pytest.mark.quick
@@ -30,10 +22,16 @@ def test_known_issues_list_every_expected_failure():
 
 
 @pytest.mark.quick
-def test_readme_counts_the_known_issues_of_each_class():
-    readme_section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    readme_rows = parse_table_rows(readme_section)
-    open_bugs, impossible_cases = KNOWN_ISSUES_PATH.read_text().split("\n## Impossible")
-    for column_index, section in ((1, open_bugs), (2, impossible_cases)):
-        readme_counts = {row[0]: int(row[column_index]) for row in readme_rows if row[column_index] != "0"}
-        assert readme_counts == Counter(row[0] for row in parse_table_rows(section))
+def test_readme_has_one_line_for_each_known_issue():
+    assert README_PATH.read_text() == format_readme(), "run ./dev format"
+
+
+@pytest.mark.quick
+def test_each_reproducer_is_in_one_row_of_the_table():
+    bugs = read_bugs()
+    paths = list(REPRODUCER_DIRECTORY.glob("*/*.py"))
+    imported_modules = {module for path in paths
+                        for module in re.findall(r"(?m)^(?:from|import) (\w+)", path.read_text())}
+    assert sorted(REPRODUCER_DIRECTORY / script for bug in bugs for script in bug.scripts) == sorted(
+        path for path in paths if path.stem not in imported_modules)
+    assert {bug.bug_class for bug in bugs} <= set(BUG_CLASSES)

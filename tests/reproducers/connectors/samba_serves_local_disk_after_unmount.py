@@ -1,0 +1,50 @@
+"""An SMB client that connected before mendfs was unmounted lists and writes the gateway's own disk.
+
+`root preexec` runs only when a client connects. Control: the client connects after the unmount.
+"""
+import os
+import subprocess
+import time
+
+from gateway_cluster import (GATEWAY_MOUNT, IS_CONTROL, SAMBA_PASSWORD, SAMBA_USER, publish_file, run_script,
+                             start_cluster)
+
+# With 755 only the listing is wrong. If the manual comes to prescribe a mode, pass it in this variable.
+COVERED_DIRECTORY_MODE = int(os.environ.get("COVERED_DIRECTORY_MODE", "777"), 8)
+
+
+def start_client():
+    return subprocess.Popen(
+        ["smbclient", "//127.0.0.1/frames", f"-U{SAMBA_USER}%{SAMBA_PASSWORD}"],
+        text=True,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+    )
+
+
+def main():
+    with start_cluster(set_count=1) as cluster:
+        os.chmod(GATEWAY_MOUNT, COVERED_DIRECTORY_MODE)
+        publish_file(f"{GATEWAY_MOUNT}/local-marker", b"local")
+        os.chmod(cluster.mounts[0], 0o777)
+        cluster.start_gateway_mount()
+        cluster.start_samba()
+        if not IS_CONTROL:
+            client = start_client()
+            time.sleep(4)
+        if subprocess.run(["umount", GATEWAY_MOUNT]).returncode != 0:
+            client.kill()
+            return False, "the connected client keeps the mount busy"
+        cluster.gateway_mount_process.wait(60)
+        if IS_CONTROL:
+            client = start_client()
+        output = client.communicate(f"ls\nput {os.path.abspath(__file__)} scene\n", timeout=60)[0]
+        is_listed, is_written = "local-marker" in output, os.path.exists(f"{GATEWAY_MOUNT}/scene")
+        return (
+            is_listed or is_written,
+            f"the gateway's own disk was listed: {is_listed}, and written: {is_written}",
+        )
+
+
+run_script(main)

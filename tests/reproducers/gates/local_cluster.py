@@ -1,0 +1,1 @@
+../growth/local_cluster.py
