@@ -95,6 +95,12 @@ enum class SafetyRule : uint8_t {
   kRedirectKeepsAttempt,            // A change that the move has copied is applied again.
   kReportFollowsSlot,               // The new set of a slot deletes an open file.
   kSlotReleaseNeedsBarriers,        // The source erases a slot of which the destination lacks a copy.
+  kErasureIsRecorded,               // A slot returns to a set that has erased it.
+  kReleaseReadsOwnerGate,           // A slot map alone makes a set erase the only copy of a slot.
+  kReturnedSlotAwaitsRepair,        // The removal of a revived name there deletes a named file.
+  kKeptFilesFollowSlot,             // The destination deletes a file that is open at the source.
+  kLostReportsKeepOrphans,          // A restart on full disks deletes an open file.
+  kOpenRenewsOrphan,                // A file is deleted just after its open.
   kEpochFollowsSlot,                // The versions of a slot decrease at its move.
   kImageRespectsGuards,             // An unchosen name appears in a removed directory.
   kAcknowledgeAfterSync,

@@ -4,7 +4,7 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
-#include "client/inodes.h"
+#include "client/operations/open.h"
 #include "client/session.h"
 #include "rpc/retry.h"
 
@@ -145,7 +145,8 @@ Task<Result<>> OpenFiles::RequireReportAfterChange(FileId file_id, TimePoint sta
   Result<> result = co_await RequireReport(file_id);
   // After a pause, another client may have removed the file long before its report.
   if (result && session_.scheduler.GetTime() > start_time + session_.cluster.timing.round_timeout)
-    result = (co_await ReadInode(session_, file_id)).map([](const InodePointer&) {});
+    result =
+        (co_await ConfirmOpen(session_, file_id, /*expects_read=*/false)).map([](const SnapshotPointer&) {});
   if (result) co_return {};
   co_return MakeError(EIO, "file {:x} was created, but cannot be kept open: {}", file_id,
                       FormatError(result.error()));

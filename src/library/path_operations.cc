@@ -10,6 +10,7 @@
 #include "client/locks/executables.h"
 #include "client/operations.h"
 #include "client/operations/acls.h"
+#include "client/operations/open.h"
 #include "client/operations/set_attributes.h"
 #include "client/stale_names.h"
 #include "library/file_operations.h"
@@ -105,6 +106,7 @@ Task<Result<FileHandle>> OpenExisting(const ClientCall& call, const DirectoryEnt
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await CheckAccess(session, call.credentials, entry.file_id,
                                            (is_read ? R_OK : 0) | (is_written ? W_OK : 0)));
+  if (attributes.link_count == 0) CO_RETURN_IF_ERROR(co_await RenewOrphan(session, entry.file_id));
   ExecutableUse use;
   if (is_written && IsExecutable(attributes.mode)) {
     CO_ASSIGN_OR_RETURN(use, co_await StartWriting(session, entry.file_id));

@@ -52,6 +52,21 @@ struct ListClosedSlotsRequest {
   std::vector<Slot> slots;  // At most kSlotCount.
 };
 
+struct ReportedFiles {
+  Slot slot = 0;
+  std::vector<FileId> file_ids;  // Ascending.
+};
+
+inline constexpr size_t kMaxKeptFileCount = 1024;
+inline constexpr size_t kMaxReportedSlotCount = 128;
+
+// Returns the reported files of those of `slots` for which the replica has stored a kMoved gate. Omits a slot
+// with more than kMaxKeptFileCount. Needs the admin key.
+struct ListReportedFilesRequest {
+  using Reply = std::vector<ReportedFiles>;
+  std::vector<Slot> slots;  // At most kMaxReportedSlotCount.
+};
+
 // Makes the replica send an import to another set, with the bytes of the value's new_blobs from its own
 // store. Needs the admin key.
 struct ForwardImportRequest {

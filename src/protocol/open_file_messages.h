@@ -18,6 +18,10 @@ using ClientId = uint64_t;
 // Zero for a bucket that is unknown.
 using BucketVersions = std::array<uint64_t, kOpenFileBucketCount>;
 
+// Stands for the reports that a replica has acknowledged on a full disk, and has lost in a restart. No client
+// may report it.
+inline constexpr FileId kAnyFileId = UINT64_MAX;
+
 struct OpenFileBucket {
   uint8_t index = 0;
   uint64_t version = 0;

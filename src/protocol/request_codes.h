@@ -83,6 +83,7 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<GetMoveStatusRequest>{160},
     CodeOf<ListClosedSlotsRequest>{161},
     CodeOf<ForwardImportRequest>{162},
+    CodeOf<ListReportedFilesRequest>{163},
     CodeOf<GetSlotMapRequest>{168},
     CodeOf<MergeSlotMapRequest>{169},
     CodeOf<ReadUsageRequest>{170},

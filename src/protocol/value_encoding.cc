@@ -120,6 +120,9 @@ inline constexpr auto kFields<SlotGate> = std::tuple{
     Field{8, &SlotGate::needs_release},
     Field{9, &SlotGate::seal_timeout_nanoseconds},
     Field{10, &SlotGate::arrival_move_id},
+    Field{11, &SlotGate::erased_move_id},
+    Field{12, &SlotGate::kept_file_ids},
+    Field{13, &SlotGate::kept_files_move_id},
 };
 
 template <>

@@ -100,6 +100,12 @@ const std::map<std::string, SafetyRule> kRulesByName = {
     {"RedirectKeepsAttempt", kRedirectKeepsAttempt},
     {"ReportFollowsSlot", kReportFollowsSlot},
     {"SlotReleaseNeedsBarriers", kSlotReleaseNeedsBarriers},
+    {"ErasureIsRecorded", kErasureIsRecorded},
+    {"ReleaseReadsOwnerGate", kReleaseReadsOwnerGate},
+    {"ReturnedSlotAwaitsRepair", kReturnedSlotAwaitsRepair},
+    {"KeptFilesFollowSlot", kKeptFilesFollowSlot},
+    {"LostReportsKeepOrphans", kLostReportsKeepOrphans},
+    {"OpenRenewsOrphan", kOpenRenewsOrphan},
     {"EpochFollowsSlot", kEpochFollowsSlot},
     {"ImageRespectsGuards", kImageRespectsGuards},
 };

@@ -20,6 +20,17 @@ bool AwaitsRepair(const Membership& membership) {
   return std::ranges::count(membership.members, JoinCause::kRecovery, &Member::cause) > 0;
 }
 
+Task<Result<>> MarkAwaitingRepair(ReplicaSet& set) {
+  if (const Membership current = set.GetMembership(); !AwaitsRepair(current)) {
+    Membership successor = current.MakeSuccessor();
+    successor.members.front().cause = JoinCause::kRecovery;
+    if (const Result<Membership> chosen = co_await ProposeMembership(set, current, successor))
+      set.MergeMembership(*chosen);
+  }
+  if (AwaitsRepair(set.GetMembership()) && set.GetEpoch() <= set.GetMembership().epoch) co_return {};
+  co_return MakeError(EAGAIN, "the members of set {} are changing", set.GetIndex());
+}
+
 Membership MakeRepairedMembership(const Membership& membership) {
   Membership successor = membership.MakeSuccessor();
   for (Member& member : successor.members) {

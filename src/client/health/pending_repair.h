@@ -8,6 +8,9 @@
 namespace mendfs {
 
 bool AwaitsRepair(const Membership& membership);
+// Makes the set await it. Fails with EAGAIN during another change of its membership. REQUIRES: the set has
+// just answered, and the caller has the admin key.
+Task<Result<>> MarkAwaitingRepair(ReplicaSet& set);
 // The successor of `membership` that no longer awaits it.
 Membership MakeRepairedMembership(const Membership& membership);
 

@@ -34,7 +34,18 @@ Task<Result<SnapshotPointer>> ConfirmOpen(Session& session, FileId file_id, bool
                          !IsEnabled(SafetyRule::kLateReportRereadsInode);
   if (is_timely) co_await reads.WaitForAll();
   if (is_timely && snapshot != nullptr && !snapshot->value.IsOrphan()) co_return snapshot;
-  co_return co_await ReadInodeSnapshot(session, file_id);
+  CO_ASSIGN_OR_RETURN(SnapshotPointer current, co_await ReadInodeSnapshot(session, file_id));
+  if (current->value.IsOrphan()) CO_RETURN_IF_ERROR(co_await RenewOrphan(session, file_id));
+  co_return current;
+}
+
+Task<Result<>> RenewOrphan(Session& session, FileId file_id) {
+  if (!IsEnabled(SafetyRule::kOpenRenewsOrphan)) co_return {};
+  CountBranch("orphan renewed by an open");
+  co_return co_await UpdateInode(session, file_id, [](Proposal& proposal, const Inode&) -> Result<> {
+    if (proposal.GetValue().IsOrphan()) proposal.Modify();
+    return {};
+  });
 }
 
 }  // namespace mendfs

@@ -10,4 +10,9 @@ namespace mendfs {
 // holds a handle from Session::KeepOpen.
 Task<Result<SnapshotPointer>> ConfirmOpen(Session& session, FileId file_id, bool expects_read);
 
+// For an open that has found the file without links after its report. A collector that lacked the report may
+// be deleting it, so this rewrites the inode, which cancels that deletion and restarts
+// Timing::orphan_lifetime. Fails with ESTALE if the file has been deleted.
+Task<Result<>> RenewOrphan(Session& session, FileId file_id);
+
 }  // namespace mendfs

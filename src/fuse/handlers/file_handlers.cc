@@ -64,6 +64,10 @@ Task<Result<Attributes>> CreateOrOpenFile(Request& request, const Location& loca
     co_return tl::unexpected(report.error());
   }
   auto attributes = co_await CheckAccess(request.session, credentials, file_id, GetAccessMask(info));
+  if (attributes && attributes->link_count == 0) {
+    if (const Result<> result = co_await RenewOrphan(request.session, file_id); !result)
+      attributes = tl::unexpected(result.error());
+  }
   if (attributes && IsExecutable(attributes->mode)) {
     const Result<ExecutableUse> use = co_await StartExecutableUse(request, file_id, info);
     executable_use = use.value_or(nullptr);

@@ -192,7 +192,8 @@ Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const AnnounceUnlin
   // The attributes of an open file must not depend on the set of the commit key.
   const Key& key = request.unlink.inode_key;
   if (heal_context_.open_files.CountOtherUsers(request.client_id, GetFileId(key)) > 0 ||
-      replica_.gates.Get(GetSlot(key)).keeps_orphans)
+      heal_context_.open_files.HasLostReports() ||
+      replica_.gates.Get(GetSlot(key)).MayLackReport(GetFileId(key)))
     co_return false;
   co_return co_await acceptor_.AnnounceUnlink(request.unlink);
 }
@@ -285,8 +286,9 @@ Task<Outcome<FetchOpenFilesRequest::Reply>> Server::Handle(const Caller& /*calle
 Task<Outcome<UserCount>> Server::Handle(const Caller& /*caller*/,
                                         const CountOtherUsersRequest& request) const {
   const SlotGate gate = replica_.gates.Get(GetSlot(MakeInodeKey(request.file_id)));
-  co_return UserCount{heal_context_.open_files.CountOtherUsers(request.client_id, request.file_id),
-                      gate.keeps_orphans ? std::optional(gate.other_set_index) : std::nullopt};
+  co_return UserCount{
+      heal_context_.open_files.CountOtherUsers(request.client_id, request.file_id),
+      gate.MayLackReport(request.file_id) ? std::optional(gate.other_set_index) : std::nullopt};
 }
 
 Task<Outcome<SilentHolders>> Server::Handle(const Caller& /*caller*/,
@@ -487,6 +489,11 @@ Task<Outcome<ListClosedSlotsRequest::Reply>> Server::Handle(const Caller& /*call
   co_return ListClosedSlots(heal_context_, request.slots);
 }
 
+Task<Outcome<ListReportedFilesRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                              const ListReportedFilesRequest& request) const {
+  co_return ListReportedFiles(heal_context_, request.slots);
+}
+
 void Server::MarkDamagedFile(const Key& key, uint64_t blob_bytes) {
   const uint64_t file_bytes = std::max(replica_.records.LoadState(key).traits.file_bytes, blob_bytes);
   replica_.records.GetAudits().Mark(key, file_bytes, /*may_have_garbage=*/false);
@@ -518,6 +525,7 @@ ServerStatus Server::GetStatus() {
       .tombstone_count = replica_.records.GetWorkTables().GetTombstoneCount(),
       .capacity_bytes = statistics.capacity_bytes,
       .free_bytes = statistics.free_bytes,
+      .has_unverified_gates = replica_.gates.AreUnverified(),
       .is_full = store.GetSpaceLevel() != SpaceLevel::kAvailable,
       .space = replica_.space.MakeReport(),
       .blob_count = statistics.blob_count,

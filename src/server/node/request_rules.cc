@@ -94,7 +94,17 @@ bool HasValidFields(const ListClosedSlotsRequest& request) {
          std::ranges::all_of(request.slots, [](Slot slot) { return slot < kSlotCount; });
 }
 
-bool HasValidFields(const KeepOpenRequest& request) { return AreValidBuckets(request.buckets); }
+bool HasValidFields(const ListReportedFilesRequest& request) {
+  return request.slots.size() <= kMaxReportedSlotCount &&
+         HasValidFields(ListClosedSlotsRequest{request.slots});
+}
+
+bool HasValidFields(const KeepOpenRequest& request) {
+  return AreValidBuckets(request.buckets) &&
+         std::ranges::none_of(request.buckets, [](const OpenFileBucket& bucket) {
+           return std::ranges::binary_search(bucket.file_ids, kAnyFileId);
+         });
+}
 
 bool HasValidFields(const ScanRequest& request) {
   return request.end.size() <= kMaxScanBoundBytes && (!request.guard_key || IsValidKey(*request.guard_key));
@@ -207,7 +217,8 @@ bool NeedsAdminKey(const Request& request) {
       ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest, ListOlderProgramsRequest,
       StoreFeatureLevelsRequest, GetPublicationAgeRequest, ListAnnouncedUnlinksRequest, ListBlobRangesRequest,
       ListPendingUnlinksRequest, StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest,
-      ListClosedSlotsRequest, ForwardImportRequest, ImportSlotStateRequest>(request);
+      ListClosedSlotsRequest, ListReportedFilesRequest, ForwardImportRequest, ImportSlotStateRequest>(
+      request);
 }
 
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {

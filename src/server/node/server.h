@@ -133,6 +133,8 @@ class Server {
   Task<Outcome<bool>> Handle(const Caller& caller, const ImportSlotStateRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const ForwardImportRequest& request);
   Task<Outcome<MoveStatus>> Handle(const Caller& caller, const GetMoveStatusRequest& request);
+  Task<Outcome<ListReportedFilesRequest::Reply>> Handle(const Caller& caller,
+                                                        const ListReportedFilesRequest& request) const;
   Task<Outcome<ListClosedSlotsRequest::Reply>> Handle(const Caller& caller,
                                                       const ListClosedSlotsRequest& request) const;
   Task<Outcome<SlotMapReply>> Handle(const Caller& caller, const GetSlotMapRequest& request);

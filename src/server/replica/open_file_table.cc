@@ -90,6 +90,17 @@ Duration OpenFileTable::GetSilence(const Client& client) const {
   return client.earlier_silence + clock_.GetElapsedSince(client.sequence_time);
 }
 
+std::optional<std::vector<FileId>> OpenFileTable::ListOpenFiles(Slot slot, size_t max_count) const {
+  if (HasLostReports()) return std::nullopt;
+  std::vector<FileId> file_ids;
+  for (auto file = slot_files_.lower_bound({slot, 0}); file != slot_files_.end() && file->first == slot;
+       ++file) {
+    if (file_ids.size() == max_count) return std::nullopt;
+    file_ids.push_back(file->second);
+  }
+  return file_ids;
+}
+
 uint32_t OpenFileTable::CountOtherUsers(ClientId client_id, FileId file_id) const {
   const auto count = client_counts_.find(file_id);
   if (count == client_counts_.end()) return 0;
@@ -255,12 +266,16 @@ void OpenFileTable::StoreBucket(ClientId client_id, Client& client, const OpenFi
   const auto may_be_orphan = [&](FileId file_id) {
     return replica_.records.MayBeOrphan(MakeInodeKey(file_id));
   };
-  const bool must_be_saved =
-      replica_.store.GetSpaceLevel() == SpaceLevel::kExhausted &&
-      std::ranges::any_of(SubtractFileIds(bucket.file_ids, client.buckets[bucket.index].file_ids),
-                          may_be_orphan);
+  std::vector<FileId> unsaved_ids;
+  if (replica_.store.GetSpaceLevel() == SpaceLevel::kExhausted)
+    unsaved_ids = SubtractFileIds(bucket.file_ids, client.buckets[bucket.index].file_ids);
   ReplaceBucket(client, bucket);
-  if (must_be_saved) SaveBucket(client_id, bucket.index);
+  if (std::ranges::any_of(unsaved_ids, may_be_orphan) ||
+      std::ranges::binary_search(unsaved_ids, kAnyFileId)) {
+    SaveBucket(client_id, bucket.index);
+  } else if (!unsaved_ids.empty()) {
+    SavePlaceholder();
+  }
   SaveChanges();
 }
 
@@ -271,6 +286,17 @@ void OpenFileTable::SaveChanges() {
     const auto [client_id, index] = *unsaved_buckets_.begin();
     SaveBucket(client_id, index);
   }
+  if (const std::optional<ClientId> client_id = std::exchange(placeholder_id_, std::nullopt))
+    SaveBucket(*client_id, GetBucketIndex(kAnyFileId));
+}
+
+// After a restart it is a silent client, which the peers copy, and which expires with the lost ones.
+void OpenFileTable::SavePlaceholder() {
+  if (placeholder_id_ || !IsEnabled(SafetyRule::kLostReportsKeepOrphans)) return;
+  CountBranch("placeholder of unsaved reports stored");
+  placeholder_id_ = replica_.scheduler.DrawRandom();
+  const OpenFileBucket bucket{GetBucketIndex(kAnyFileId), 1, {kAnyFileId}};
+  replica_.store.Insert(Table::kMetadata, MakeRowKey(*placeholder_id_, bucket.index), Encode(bucket));
 }
 
 void OpenFileTable::SaveBucket(ClientId client_id, uint8_t index) {
@@ -299,12 +325,12 @@ void OpenFileTable::SaveBucketsOfFile(FileId file_id) {
 void OpenFileTable::ReplaceBucket(Client& client, const OpenFileBucket& bucket) {
   Bucket& current = client.buckets[bucket.index];
   for (const FileId file_id : SubtractFileIds(bucket.file_ids, current.file_ids)) {
-    if (++client_counts_[file_id] == 1) ++slot_file_counts_[file_id % kSlotCount];
+    if (++client_counts_[file_id] == 1) slot_files_.emplace(file_id % kSlotCount, file_id);
   }
   for (const FileId file_id : SubtractFileIds(current.file_ids, bucket.file_ids)) {
     if (--client_counts_[file_id] > 0) continue;
     client_counts_.erase(file_id);
-    if (const Slot slot = file_id % kSlotCount; --slot_file_counts_[slot] == 0) slot_file_counts_.erase(slot);
+    slot_files_.erase({file_id % kSlotCount, file_id});
     if (handle_last_close) handle_last_close(file_id);
   }
   file_count_ += bucket.file_ids.size() - current.file_ids.size();

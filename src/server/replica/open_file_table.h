@@ -1,10 +1,11 @@
 // The files of this replica's set that each client has open. The files are durable, on a full disk only
-// if they are orphans; the liveness is not.
+// if they are orphans; the liveness is not. See HasLostReports for the others.
 // An aggregate is a client that a replica has made from the files of several silent ones. It is stored,
 // copied and erased like any other. See journal/bugs/exited-programs-block-opens.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <array>
 #include <functional>
@@ -31,7 +32,11 @@ class OpenFileTable {
   Task<> Load();
 
   bool IsOpen(FileId file_id) const { return client_counts_.contains(file_id); }
-  bool HasOpenFile(Slot slot) const { return slot_file_counts_.contains(slot); }
+  // A replica of the set has restarted with unsaved reports, less than Timing::GetSilenceLimit() ago. Any
+  // file may be open.
+  bool HasLostReports() const { return IsOpen(kAnyFileId); }
+  // Returns them in ascending order. Returns nothing if they are unknown, or more than `max_count`.
+  std::optional<std::vector<FileId>> ListOpenFiles(Slot slot, size_t max_count) const;
   uint32_t CountOtherUsers(ClientId client_id, FileId file_id) const;
   // Takes the newer of `buckets`, and the newer sequence with its `silence`. Fails with kBusy at the limits.
   Outcome<BucketVersions> Merge(ClientId client_id, uint64_t sequence, Duration silence,
@@ -89,6 +94,7 @@ class OpenFileTable {
   Duration GetSilence(const Client& client) const;
   void StoreBucket(ClientId client_id, Client& client, const OpenFileBucket& bucket);
   void SaveBucket(ClientId client_id, uint8_t index);
+  void SavePlaceholder();
   void SaveBucketsOfFile(FileId file_id);
   void ReplaceBucket(Client& client, const OpenFileBucket& bucket);
 
@@ -98,7 +104,9 @@ class OpenFileTable {
   absl::btree_map<ClientId, AggregateMember> aggregate_members_;  // Disjoint from clients_.
   TimePoint missed_exchange_time_ = TimePoint::min();
   absl::btree_map<FileId, uint32_t> client_counts_;
-  absl::btree_map<Slot, uint32_t> slot_file_counts_;        // Of the files in client_counts_.
+  absl::btree_set<std::pair<Slot, FileId>> slot_files_;  // The files in client_counts_.
+  // Of the stored report of kAnyFileId that stands for unsaved_buckets_. Only a restart loads it.
+  std::optional<ClientId> placeholder_id_;
   std::set<std::pair<ClientId, uint8_t>> unsaved_buckets_;  // With the index of the bucket.
   size_t file_count_ = 0;                                   // The sum of client_counts_.
   size_t aggregated_file_count_ = 0;                        // The part of it that aggregates hold.

@@ -60,9 +60,12 @@ GateState SlotGates::GetState(Slot slot) const {
                                                                              : GateState::kMoved;
 }
 
-bool SlotGates::MayDeleteOrphans(Slot slot) const {
+bool SlotGates::MayDeleteOrphan(const Key& inode_key) const {
+  const Slot slot = GetSlot(inode_key);
+  const StoredGate* stored = Find(slot);
   return (IsOwned(slot) || !IsEnabled(SafetyRule::kCollectorNeedsOwnedGate)) &&
-         (!Get(slot).keeps_orphans || !IsEnabled(SafetyRule::kOrphansHaveGracePeriod));
+         (stored == nullptr || !stored->gate.MayLackReport(GetFileId(inode_key)) ||
+          !IsEnabled(SafetyRule::kOrphansHaveGracePeriod));
 }
 
 Clock SlotGates::GetHorizon(Slot slot) const {

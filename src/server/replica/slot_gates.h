@@ -43,8 +43,8 @@ class SlotGates {
   std::optional<SlotLocation> FindLocation(Slot slot) const {
     return Get(slot).FindLocation(slot, identity_.GetSetIndex());
   }
-  // The set has all reports of the slot's open files.
-  bool MayDeleteOrphans(Slot slot) const;
+  // The set has all reports of the file.
+  bool MayDeleteOrphan(const Key& inode_key) const;
   // The history of a key without a record is at or below it.
   Clock GetHorizon(Slot slot) const;
   // The ballots and observations of the slot's earlier owners are at or below it.

@@ -45,13 +45,14 @@ class DeletionPacer {
 // A client has that long to report a file that it has open.
 bool IsDue(const HealContext& context, const Key& key, const UnsettledRow& row) {
   const Replica& replica = context.replica;
-  if (!replica.gates.MayDeleteOrphans(GetSlot(key))) return false;
+  if (!row.is_orphan || !replica.gates.MayDeleteOrphan(key) || context.open_files.HasLostReports())
+    return false;
   TimePoint start_time = row.GetStartTime(replica.identity.GetBootId(), TimePoint::min());
   if (const StoredGate* stored = replica.gates.Find(GetSlot(key));
       stored != nullptr && IsEnabled(SafetyRule::kOrphansHaveGracePeriod))
     start_time = std::max(start_time, stored->collection_start_time);
-  return row.is_orphan && context.quorum_clock.GetElapsedSince(start_time) >=
-                              replica.timing.orphan_lifetime + GetTurnDelay(replica, key);
+  return context.quorum_clock.GetElapsedSince(start_time) >=
+         replica.timing.orphan_lifetime + GetTurnDelay(replica, key);
 }
 
 Task<Result<>> DeleteOrPark(HealContext& context, Key key, OpenOrphans& open_orphans) {

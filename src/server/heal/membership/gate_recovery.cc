@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 #include <utility>
 
 #include "base/task_group.h"
@@ -11,6 +12,8 @@
 #include "client/health/pending_repair.h"
 #include "cluster/layout.h"
 #include "rpc/call.h"
+#include "server/heal/moves/gate_changes.h"
+#include "server/heal/moves/grace_periods.h"
 #include "server/replica/counter_margin.h"
 
 namespace mendfs {
@@ -18,6 +21,24 @@ namespace {
 
 constexpr size_t kMaxConcurrentGateChecks = 128;
 constexpr std::string_view kAwaitsRepairReason = "this set awaits `repair`";
+
+// The values ascend with the share of a slot's files that a set has.
+enum class CopyExtent : uint8_t { kNone, kPartial, kComplete };
+
+CopyExtent GetCopyExtent(const SlotGate& gate) {
+  if (!gate.IsForeign()) return CopyExtent::kComplete;
+  if (gate.state == GateState::kImporting) return CopyExtent::kPartial;
+  if (!gate.needs_release || gate.erased_move_id == gate.move_id) return CopyExtent::kNone;
+  return gate.seal_id == 0 ? CopyExtent::kPartial : CopyExtent::kComplete;
+}
+
+// The best copy of a slot is the complete one that arrived last, and otherwise the import of the set that
+// should own it.
+std::tuple<CopyExtent, MoveId, MoveId> RankCopy(const SlotGate& gate, bool is_expected_owner) {
+  const CopyExtent extent = GetCopyExtent(gate);
+  if (extent == CopyExtent::kComplete) return {extent, gate.arrival_move_id, gate.IsForeign() ? 0 : 1};
+  return {extent, is_expected_owner ? 1 : 0, gate.move_id};
+}
 
 // Each step compares a chosen gate with locations that were known before it was read. A location is a fact
 // about the past, so a gate that contradicts one has been rolled back, also while other moves are running.
@@ -140,6 +161,10 @@ class GateRecovery {
     return location.set_index == own_index_ && !gate.IsForeign() && gate.move_id < location.move_id;
   }
 
+  bool HasMissedMove(const SlotGate& gate, const SlotLocation& location) const {
+    return HasMissedArrival(gate, location) || HasMissedClaim(gate, location);
+  }
+
   // No move causes this in a chosen gate. A source's gate is still kCommitted when its destination opens.
   bool Contradicts(const SlotGate& gate, const SlotLocation& location) const {
     return (gate.state < GateState::kCommitted && HasMissedDeparture(gate, location)) ||
@@ -149,8 +174,8 @@ class GateRecovery {
   bool MayBeOutdated(Slot slot) const {
     const SlotGate gate = context_.replica.gates.Get(slot);
     const SlotLocation location = GetLocation(slot);
-    return IsClaimed(gate) || HasMissedDeparture(gate, location) || HasMissedArrival(gate, location) ||
-           HasMissedClaim(gate, location) || (gate.keeps_orphans && !gate.IsForeign());
+    return IsClaimed(gate) || HasMissedDeparture(gate, location) || HasMissedMove(gate, location) ||
+           (gate.keeps_orphans && !gate.IsForeign());
   }
 
   SetRegisters& GetRegisters(size_t set_index) {
@@ -161,11 +186,7 @@ class GateRecovery {
 
   // Returns the chosen gate.
   Task<Result<SlotGate>> ReadGate(size_t set_index, Slot slot) {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                        co_await GetRegisters(set_index).Read(MakeSlotGateKey(slot)));
-    const SlotGate* stored = snapshot->value.FindGate();
-    co_return stored != nullptr ? *stored
-                                : SlotGate::MakeInitial(slot, set_index, cluster_.map.GetInitialSetCount());
+    return ReadChosenGate(GetRegisters(set_index), cluster_.map, set_index, slot);
   }
 
   // Returns the chosen gate. Writes it in any case, which decides a version that only one replica has, and
@@ -192,16 +213,12 @@ class GateRecovery {
   Task<Result<bool>> HasGracePeriodEnded(Slot slot, const SlotGate& gate) {
     if (!gate.keeps_orphans || gate.IsForeign()) co_return false;
     const size_t source_index = gate.other_set_index;
-    if (source_index >= cluster_.GetSetCount() || cluster_.map.IsSetRemoved(source_index)) co_return true;
-    Call call(cluster_.GetSet(source_index), ListClosedSlotsRequest{{slot}});
-    const auto count_confirmations = [&] {
-      return std::ranges::count(call.replies, std::optional(std::vector{slot}));
-    };
-    co_await call.Gather({.initial_count = kReplicaCount},
-                         [&] { return count_confirmations() >= int{kQuorumSize}; });
-    if (call.CountStatus(Status::kOk) < kQuorumSize)
-      co_return MakeError(EROFS, "set {} has no quorum", source_index);
-    co_return count_confirmations() >= int{kQuorumSize};
+    // See GracePeriodExpiry.
+    if (source_index >= cluster_.GetSetCount() || cluster_.map.IsSetRemoved(source_index)) co_return false;
+    std::vector<Slot> slots{slot};
+    CO_ASSIGN_OR_RETURN(const std::set<Slot> closed_slots,
+                        co_await FetchClosedSlots(cluster_.GetSet(source_index), std::move(slots)));
+    co_return closed_slots.contains(slot);
   }
 
   // Appends the location that the gate agrees with.
@@ -212,70 +229,107 @@ class GateRecovery {
     if (IsClaimed(own_gate) && own_gate.other_set_index < cluster_.GetSetCount() &&
         !cluster_.map.IsSetRemoved(own_gate.other_set_index))
       CO_RETURN_IF_ERROR(co_await RewriteGate(own_gate.other_set_index, slot));
-    if (HasMissedArrival(own_gate, location)) CO_RETURN_IF_ERROR(co_await ChooseOwner(location));
+    if (HasMissedMove(own_gate, location)) CO_RETURN_IF_ERROR(co_await ChooseOwner(location));
     CO_ASSIGN_OR_RETURN(const bool has_grace_period_ended, co_await HasGracePeriodEnded(slot, own_gate));
     location = GetLocation(slot);
     locations.push_back(location);
-    CO_RETURN_IF_ERROR(co_await RewriteGate(own_index_, slot, [&](SlotGate& gate) {
-      if (HasMissedDeparture(gate, location)) {
-        CountBranch("recovered set closes a slot that has left it");
-        // Without a seal, the release would take the rows for those of a cancelled import.
-        if (!gate.IsForeign()) gate.seal_id |= 1U;
-        gate.state = GateState::kMoved;
-        gate.move_id = location.move_id;
-        gate.other_set_index = location.set_index;
-        gate.needs_release = true;
-      } else if (HasMissedClaim(gate, location)) {
-        // The location may come from the import of the next move.
-        gate.state = GateState::kOwned;
-        gate.move_id = location.move_id + 1;
-        gate.keeps_orphans = false;
-      } else if (has_grace_period_ended && gate.move_id == own_gate.move_id) {
-        gate.keeps_orphans = false;
-      }
-    }));
+    CO_ASSIGN_OR_RETURN(const SlotGate final_gate,
+                        co_await RewriteGate(own_index_, slot, [&](SlotGate& gate) {
+                          if (HasMissedDeparture(gate, location)) {
+                            CountBranch("recovered set closes a slot that has left it");
+                            // Without a seal, the release would take the rows for those of a cancelled
+                            // import.
+                            if (!gate.IsForeign()) gate.seal_id |= 1U;
+                            gate.state = GateState::kMoved;
+                            gate.move_id = location.move_id;
+                            gate.other_set_index = location.set_index;
+                            gate.needs_release = true;
+                          } else if (has_grace_period_ended && gate.move_id == own_gate.move_id) {
+                            gate.keeps_orphans = false;
+                          }
+                        }));
+    if (HasMissedMove(final_gate, location)) co_return MakeError(EAGAIN, "slot {} has moved meanwhile", slot);
     co_return {};
   }
 
-  // A source that has not released the slot has all of its old files, of which this set may lack any. So does
-  // one that has been rolled back too.
-  static bool HoldsRecords(const SlotGate& gate, const SlotLocation& location) {
-    if (gate.state == GateState::kMoved) return gate.needs_release && gate.move_id == location.move_id;
-    return gate.state == GateState::kOwned && gate.move_id < location.move_id;
-  }
+  struct SlotCopy {
+    size_t set_index = 0;
+    SlotGate gate;
+  };
 
-  // For a slot that has arrived in a state that this set has lost.
-  Task<Result<>> ChooseOwner(SlotLocation location) {
-    const Slot slot = location.slot;
-    size_t owner_index = own_index_;
+  // Reads the gates of all other sets, and merges the locations that they prove.
+  Task<Result<std::vector<SlotCopy>>> ListOtherCopies(Slot slot) {
+    std::vector<SlotCopy> copies;
     for (const size_t set_index : cluster_.map.ListRemainingSetIndexes()) {
       if (set_index == own_index_) continue;
-      CO_ASSIGN_OR_RETURN(const SlotGate gate, co_await ReadGate(set_index, slot));
+      CO_ASSIGN_OR_RETURN(SlotGate gate, co_await ReadGate(set_index, slot));
       if (const std::optional<SlotLocation> known = gate.FindLocation(slot, set_index))
         cluster_.MergeSlotLocation(*known);
-      if (gate.state == GateState::kCommitted && gate.move_id == location.move_id)
+      if (gate.state != GateState::kOwned && !gate.IsForeign())
         co_return MakeError(EAGAIN, "set {} has not finished the move of slot {}", set_index, slot);
-      if (HoldsRecords(gate, location)) owner_index = set_index;
+      copies.push_back({set_index, std::move(gate)});
     }
+    co_return copies;
+  }
+
+  // For a slot that has arrived, or been claimed, in a state that this set has lost.
+  Task<Result<>> ChooseOwner(SlotLocation location) {
+    const Slot slot = location.slot;
+    CO_ASSIGN_OR_RETURN(std::vector<SlotCopy> copies, co_await ListOtherCopies(slot));
     // A move that was still opening this set has done so before its source's gate became kMoved.
     CO_ASSIGN_OR_RETURN(const SlotGate own_gate, co_await RewriteGate(own_index_, slot));
     if (GetLocation(slot) != location) co_return MakeError(EAGAIN, "slot {} has moved meanwhile", slot);
-    if (!HasMissedArrival(own_gate, location)) co_return {};
-    CO_RETURN_IF_ERROR(co_await AdvanceCounters(owner_index, slot));
-    const bool is_own = owner_index == own_index_;
-    CO_ASSIGN_OR_RETURN(const SlotGate opened, co_await RewriteGate(owner_index, slot, [&](SlotGate& gate) {
-                          if (!(is_own ? HasMissedArrival(gate, location) : HoldsRecords(gate, location)))
-                            return;
-                          gate.state = GateState::kOwned;
-                          gate.move_id = gate.arrival_move_id = location.move_id + (is_own ? 0 : 1);
-                          gate.horizon = gate.handover_clock = cluster_.clock.Tick();
-                          gate.keeps_orphans = gate.needs_release = false;
-                        }));
-    if (opened.IsForeign()) co_return MakeError(EAGAIN, "the gate of slot {} has changed meanwhile", slot);
+    if (!HasMissedMove(own_gate, location)) co_return {};
+    copies.insert(copies.begin(), {own_index_, own_gate});
+    const SlotCopy& best = *std::ranges::max_element(copies, {}, [this](const SlotCopy& copy) {
+      return RankCopy(copy.gate, copy.set_index == own_index_);
+    });
+    const bool is_own = best.set_index == own_index_;
+    // The location may come from the import of the next move.
+    MoveId move_id = location.move_id + (is_own && own_gate.IsForeign() ? 0 : 1);
+    for (const SlotCopy& copy : copies) {
+      if (copy.set_index != own_index_ && copy.gate.state != GateState::kMoved)
+        move_id = std::max(move_id, copy.gate.move_id + 1);
+    }
+    CO_RETURN_IF_ERROR(co_await OpenCopy(slot, best, move_id));
+    if (is_own && !own_gate.IsForeign()) co_return {};
     CountBranch(is_own ? "recovered set opens a slot that had arrived" : "recovered set returns a slot");
     spdlog::warn("this set has lost the arrival of slot {}; set {} serves it with the records that it has",
-                 slot, owner_index);
+                 slot, best.set_index);
     co_return {};
+  }
+
+  // Fails if the gate has changed since it was read, above all if the erasure of the copy has begun.
+  Task<Result<>> OpenCopy(Slot slot, const SlotCopy& copy, MoveId move_id) {
+    if (copy.gate.IsForeign()) CO_RETURN_IF_ERROR(co_await RequireRepair(copy.set_index));
+    CO_RETURN_IF_ERROR(co_await AdvanceCounters(copy.set_index, slot));
+    const auto open = [&](SlotGate& gate) {
+      if (gate.state != copy.gate.state || gate.move_id != copy.gate.move_id ||
+          GetCopyExtent(gate) != GetCopyExtent(copy.gate))
+        return;
+      if (gate.IsForeign()) gate.horizon = gate.handover_clock = cluster_.clock.Tick();
+      gate.state = GateState::kOwned;
+      gate.move_id = gate.arrival_move_id = move_id;
+      gate.keeps_orphans = gate.needs_release = false;
+    };
+    CO_ASSIGN_OR_RETURN(const SlotGate opened, co_await RewriteGate(copy.set_index, slot, open));
+    if (opened.IsForeign() || opened.arrival_move_id < move_id)
+      co_return MakeError(EAGAIN, "the gate of slot {} has changed meanwhile", slot);
+    co_return {};
+  }
+
+  // The slot returns to an earlier state, so the set that serves it may have revived names, or lack receipts.
+  Task<Result<>> RequireRepair(size_t set_index) {
+    if (!IsEnabled(SafetyRule::kReturnedSlotAwaitsRepair) ||
+        (set_index == own_index_ && context_.replica.identity.GetMetadata().needs_repair_mark))
+      co_return {};
+    // Concurrent proposals would preempt each other.
+    while (is_marking_) co_await marked_.Wait();
+    is_marking_ = true;
+    const Result<> result = co_await MarkAwaitingRepair(cluster_.GetSet(set_index));
+    is_marking_ = false;
+    marked_.NotifyAll();
+    co_return result;
   }
 
   // The lost state may have handed out further numbers.
@@ -293,6 +347,8 @@ class GateRecovery {
   ClusterClient& cluster_ = context_.GetSession().cluster;
   size_t own_index_ = context_.replica.identity.GetSetIndex();
   std::map<size_t, SetRegisters> registers_;  // Of the other sets.
+  bool is_marking_ = false;
+  Signal marked_{context_.scheduler};
 };
 
 bool HasGrown(HealContext& context) {

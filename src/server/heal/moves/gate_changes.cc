@@ -43,6 +43,10 @@ bool HasState(const SlotGate& gate, GateState state, MoveId move_id) {
   return gate.state == state && gate.move_id == move_id;
 }
 
+bool HasGracePeriod(const SlotGate& gate, const MoveIdentity& move) {
+  return gate.state == GateState::kOwned && gate.keeps_orphans && gate.arrival_move_id == move.move_id;
+}
+
 void MarkCancelled(SlotGate& gate) {
   gate.state = GateState::kMoved;
   gate.seal_id = 0;
@@ -96,6 +100,13 @@ Task<Result<>> FinishCommit(MoveContext& context, Slot slot, SlotGate committed)
 }
 
 }  // namespace
+
+Task<Result<SlotGate>> ReadChosenGate(SetRegisters& registers, const ClusterMap& map, size_t set_index,
+                                      Slot slot) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await registers.Read(MakeSlotGateKey(slot)));
+  const SlotGate* stored = snapshot->value.FindGate();
+  co_return stored != nullptr ? *stored : SlotGate::MakeInitial(slot, set_index, map.GetInitialSetCount());
+}
 
 Task<Result<MoveIdentity>> ClaimSlot(MoveContext& context, Slot slot, size_t destination_index) {
   MoveIdentity move{slot, 0, context.GetOwnSetIndex(), destination_index};
@@ -211,9 +222,40 @@ Task<Result<>> CancelImport(MoveContext& context, MoveIdentity move) {
   co_return {};
 }
 
+// A file that the source has once not listed needs none of its reports again.
+Task<Result<>> LimitKeptFiles(MoveContext& context, MoveIdentity move, std::vector<FileId> file_ids) {
+  if (!IsEnabled(SafetyRule::kKeptFilesFollowSlot)) file_ids.clear();
+  CO_RETURN_IF_ERROR(co_await UpdateGate(context, move.destination_index, move.slot, [&](SlotGate& gate) {
+    if (!HasGracePeriod(gate, move)) return false;
+    if (gate.HasKeptFileIds()) {
+      return std::erase_if(gate.kept_file_ids,
+                           [&](FileId id) { return !std::ranges::binary_search(file_ids, id); }) > 0;
+    }
+    gate.kept_file_ids = file_ids;
+    gate.kept_files_move_id = move.move_id;
+    return true;
+  }));
+  CountBranch("move: kept files limited");
+  co_return {};
+}
+
 Task<Result<>> EndGracePeriod(MoveContext& context, MoveIdentity move) {
   CO_RETURN_IF_ERROR(co_await UpdateGate(context, move.destination_index, move.slot, [&](SlotGate& gate) {
-    return HasState(gate, GateState::kOwned, move.move_id) && std::exchange(gate.keeps_orphans, false);
+    if (!HasGracePeriod(gate, move)) return false;
+    gate.keeps_orphans = false;
+    gate.kept_file_ids.clear();
+    gate.kept_files_move_id = 0;
+    return true;
+  }));
+  co_return {};
+}
+
+Task<Result<>> BeginErasure(MoveContext& context, MoveIdentity move) {
+  if (!IsEnabled(SafetyRule::kErasureIsRecorded)) co_return {};
+  CO_RETURN_IF_ERROR(co_await ChangeGate(context, context.GetOwnSetIndex(), move.slot, [&](SlotGate& gate) {
+    if (!HasState(gate, GateState::kMoved, move.move_id)) return false;
+    gate.erased_move_id = move.move_id;
+    return true;
   }));
   co_return {};
 }

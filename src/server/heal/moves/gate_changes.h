@@ -6,6 +6,10 @@
 
 namespace mendfs {
 
+// Returns the chosen gate.
+Task<Result<SlotGate>> ReadChosenGate(SetRegisters& registers, const ClusterMap& map, size_t set_index,
+                                      Slot slot);
+
 // Takes the next move id at the own set, and makes the destination's gate admit the imports of that id.
 Task<Result<MoveIdentity>> ClaimSlot(MoveContext& context, Slot slot, size_t destination_index);
 Task<Result<>> SealSlot(MoveContext& context, MoveIdentity move, uint64_t seal_id, Duration timeout);
@@ -16,10 +20,14 @@ Task<Result<>> CommitSeal(MoveContext& context, MoveIdentity move, uint64_t seal
 // change if the gate has another seal or none.
 Task<Result<>> ResolveSeal(MoveContext& context, Slot slot, uint64_t seal_id);
 
-// For an import into the own set. Makes sure that it can never commit, and marks its rows for the release.
+// Makes sure that the import can never commit, and marks its rows for the release.
 Task<Result<>> CancelImport(MoveContext& context, MoveIdentity move);
+// Lets the destination delete the slot's orphans apart from `file_ids`, which are ascending.
+Task<Result<>> LimitKeptFiles(MoveContext& context, MoveIdentity move, std::vector<FileId> file_ids);
 // Lets the destination delete the slot's orphans, and move the slot again.
 Task<Result<>> EndGracePeriod(MoveContext& context, MoveIdentity move);
+// Must precede the first tombstone of a release. The slot can then no longer return to these records.
+Task<Result<>> BeginErasure(MoveContext& context, MoveIdentity move);
 // REQUIRES: the own set holds only tombstones of the slot.
 Task<Result<>> FinishRelease(MoveContext& context, MoveIdentity move);
 

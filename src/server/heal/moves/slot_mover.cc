@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/health/pending_repair.h"
 #include "cluster/layout.h"
 #include "register/membership_proposer.h"
 #include "server/heal/moves/gate_changes.h"
@@ -44,7 +45,10 @@ Task<> SlotMover::Run() {
 
 void SlotMover::HandleGateChange(Slot slot) {
   resolver_.WatchGate(slot);
-  if (IsMover()) releaser_.WatchGate(slot);
+  if (IsMover()) {
+    releaser_.WatchGate(slot);
+    grace_period_expiry_.WatchGate(slot);
+  }
   ClassifySlot(slot);
 }
 
@@ -110,8 +114,10 @@ Task<> SlotMover::CancelImports() {
 
 bool SlotMover::MayStartMove(Slot slot) {
   if (!slots_to_move_.contains(slot) || running_moves_.contains(slot)) return false;
-  if (context_.heal.replica.gates.AreUnverified()) return false;
-  const SlotGate gate = context_.heal.replica.gates.Get(slot);
+  const Replica& replica = context_.heal.replica;
+  // The repair mark is that of the set, so a slot that has been rolled back must not leave it.
+  if (replica.gates.AreUnverified() || AwaitsRepair(replica.identity.GetMetadata().membership)) return false;
+  const SlotGate gate = replica.gates.Get(slot);
   const auto failure = failures_.find(slot);
   return gate.state == GateState::kOwned && !gate.keeps_orphans &&
          context_.GetTargetSet(slot) != context_.GetOwnSetIndex() &&
@@ -218,6 +224,8 @@ void SlotMover::UpdateMovingTime() {
 }
 
 std::string SlotMover::GetBlockedReason(Slot slot) {
+  if (AwaitsRepair(context_.heal.replica.identity.GetMetadata().membership))
+    return fmt::format("set {} awaits `mendfs repair`", context_.GetOwnSetIndex());
   const Result<> readiness = context_.readiness.GetLastResult(context_.GetTargetSet(slot));
   if (!readiness) return readiness.error().message;
   if (const auto move = running_moves_.find(slot); move != running_moves_.end())
@@ -251,6 +259,11 @@ MoveStatus SlotMover::GetStatus() {
     status.owned_slot_count += gate.IsForeign() ? 0 : 1;
     status.owned_slot_count -= map.GetInitialSetIndex(slot) == set_index ? 1 : 0;
     if (gate.state == GateState::kImporting) ++status.importing_count;
+    if (gate.keeps_orphans && !gate.IsForeign() && map.IsSetRemoved(gate.other_set_index)) {
+      ++status.slots_to_release;
+      add_blocked_slot(slot, fmt::format("the reports of open files at removed set {} have not expired yet",
+                                         gate.other_set_index));
+    }
     if (gate.state != GateState::kMoved || !gate.needs_release) continue;
     ++status.slots_to_release;
     add_blocked_slot(slot, releaser_.GetBlockedReason(slot));

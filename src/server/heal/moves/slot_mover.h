@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "server/heal/moves/grace_periods.h"
 #include "server/heal/moves/move_context.h"
 #include "server/heal/moves/seal_resolver.h"
 #include "server/heal/moves/slot_move.h"
@@ -57,6 +58,7 @@ class SlotMover {
   MoveContext context_;
   SealResolver resolver_{context_};
   SlotReleaser releaser_{context_};
+  GracePeriodExpiry grace_period_expiry_{context_};
   uint64_t layout_version_ = 0;
   std::set<Slot> slots_to_move_;
   std::set<Slot> slots_to_cancel_;  // Importing, with another target set.

@@ -1,19 +1,14 @@
-// Releases the slots that have left the replica's set: erases their rows once the destination has three
-// copies, and lets the destination delete orphans once no client reports an open file of the slot here any
-// more.
+// Releases the slots that have left the replica's set: erases their rows once their owner has proved three
+// copies, and lets the destination delete the orphans that no client reports here any more.
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "server/heal/moves/move_context.h"
 
 namespace mendfs {
-
-// Answers ListClosedSlotsRequest.
-std::vector<Slot> ListClosedSlots(const HealContext& context, std::vector<Slot> slots);
 
 class SlotReleaser {
  public:
@@ -30,20 +25,30 @@ class SlotReleaser {
     bool is_cancelled_import = false;
     bool is_erased = false;
     bool has_grace_period = false;
-    std::string blocked_reason;
+    bool is_obsolete = false;                          // The gate has changed since.
+    std::optional<std::vector<FileId>> kept_file_ids;  // As the destination has last received them.
+    std::string erasure_error;
+    std::string grace_period_error;
   };
   using Releases = std::vector<std::shared_ptr<Release>>;
+  using ReleaseStep = Task<> (SlotReleaser::*)(size_t destination_index, Releases releases);
 
-  // Runs while a slot that has moved to that set needs a release.
-  Task<> ReleaseSlotsOfSet(size_t destination_index);
-  Task<> EndGracePeriods(size_t destination_index, Releases releases);
+  // Repeats `step` while a slot that has moved to that set needs a release.
+  Task<> RepeatStep(size_t destination_index, ReleaseStep step);
+  Task<> FinishIfComplete(std::shared_ptr<Release> release);
+  Task<> UpdateGracePeriods(size_t destination_index, Releases releases);
+  // Without `file_ids`, ends it.
+  Task<> UpdateGracePeriod(std::shared_ptr<Release> release, std::optional<std::vector<FileId>> file_ids);
   Task<> EraseSlots(size_t destination_index, Releases releases);
-  Task<> EraseSlot(std::shared_ptr<Release> release);
+  Task<> EraseSlotsOfOwner(size_t owner_index, Releases releases);
+  Task<Result<>> CheckOwner(const Release& release, size_t owner_index);
+  Task<> EraseSlot(std::shared_ptr<Release> release, size_t owner_index);
 
   MoveContext& context_;
   std::map<Slot, std::shared_ptr<Release>> releases_;
-  std::set<size_t> active_destinations_;
-  TaskScope tasks_;
+  // By destination. The two steps have their own tasks, so that no erasure delays the deletion of orphans.
+  std::map<size_t, TaskScope> erasure_tasks_;
+  std::map<size_t, TaskScope> grace_period_tasks_;
 };
 
 }  // namespace mendfs
