@@ -89,7 +89,6 @@ inline constexpr auto kFields<ServerStatus> = std::tuple{
     Field{40, &ServerStatus::second_key_connection_count},
     Field{41, &ServerStatus::awaited_peers},
     Field{42, &ServerStatus::response_delay_nanoseconds},
-    Field{57, &ServerStatus::has_unverified_gates},
 };
 
 void save(Encoder& encoder, const ServerStatus& status) { SaveTagged(encoder, status); }

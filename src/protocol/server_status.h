@@ -113,8 +113,7 @@ struct ServerStatus {
   uint64_t tombstone_count = 0;
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
-  bool has_unverified_gates = false;  // The replica serves no slot. See RecoverGates.
-  bool is_full = false;               // The free bytes are within the reserve.
+  bool is_full = false;  // The free bytes are within the reserve.
   SpaceReport space;
   uint64_t blob_count = 0;
   uint64_t blob_bytes = 0;

@@ -525,7 +525,6 @@ ServerStatus Server::GetStatus() {
       .tombstone_count = replica_.records.GetWorkTables().GetTombstoneCount(),
       .capacity_bytes = statistics.capacity_bytes,
       .free_bytes = statistics.free_bytes,
-      .has_unverified_gates = replica_.gates.AreUnverified(),
       .is_full = store.GetSpaceLevel() != SpaceLevel::kAvailable,
       .space = replica_.space.MakeReport(),
       .blob_count = statistics.blob_count,
