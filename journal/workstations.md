@@ -35,7 +35,7 @@ The control of the first row holds the old file open. Otherwise ext4 deletes it 
 | The kernel's server, defaults, the same client options | fails the republish and the overwrite; `/proc/locks` shows delegations | not run | | |
 | **The kernel's server with `fs.leases-enable = 0`** | passes, also beside that publisher | 6 of 6 | enforced | valid |
 
-Ganesha's configuration is shipped with its two warnings. Supplementary groups, set-gid directories and root squashing work through both NFS servers. A directory's link count of 1 misled no client.
+Ganesha's configuration was shipped with its two warnings, and [later removed](bugs/shipped-gateways.md). Supplementary groups, set-gid directories and root squashing work through both NFS servers. A directory's link count of 1 misled no client.
 Samba's change notification reported files from the gateway's mount and from SMB, and none from another mount, because it uses inotify.
 
 ## Wrong guesses

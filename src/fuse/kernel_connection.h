@@ -35,6 +35,8 @@ class KernelConnection {
  private:
   KernelConnection(const Adapter& adapter, fuse_session* session) : adapter_(adapter), session_(session) {}
 
+  Result<> MountSession(const std::filesystem::path& directory);
+
   const Adapter& adapter_;
   fuse_session* session_;
   fuse_buf buffer_ = {};

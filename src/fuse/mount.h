@@ -14,6 +14,9 @@ namespace mendfs {
 // An extended attribute of a mount: the comma-separated options of mendfs that are in effect.
 inline constexpr const char* kOptionsAttributeName = "system.mendfs.options";
 
+// Mounts a FUSE session at a directory, in the mount namespace of the calling thread.
+using MountFunction = std::function<Result<>(const std::filesystem::path& directory)>;
+
 struct MountOptions {
   std::filesystem::path config_path;
   std::filesystem::path mount_point;
@@ -39,8 +42,9 @@ struct MountOptions {
   bool squashes_root = false;
   // The other values of "-o", for libfuse, such as "ro" and "noexec".
   std::vector<std::string> fuse_options;
-  // Optional. Called immediately before the mount is attached. An error fails the mount.
-  std::function<Result<>()> prepare_mount_point;
+  // Must call `mount` once, and leave the new mount at `mount_point`. An error fails the mount.
+  std::function<Result<>(const std::filesystem::path& mount_point, const MountFunction& mount)> attach_mount =
+      [](const std::filesystem::path& path, const MountFunction& mount) { return mount(path); };
   // Optional. Called once, when the mount point serves requests. It must not access the mount point.
   std::function<void()> on_mounted;
 };

@@ -20,6 +20,7 @@ class Bug:
     is_open: bool
     bug_class: str
     load: str
+    duration_seconds: int
     is_race: bool
     scripts: list[str]
     description: str
@@ -32,9 +33,9 @@ def parse_table_rows(text: str) -> list[list[str]]:
 
 
 def read_bugs() -> list[Bug]:
-    return [Bug({"open": True, "fixed": False}[state], bug_class, load,
+    return [Bug({"open": True, "fixed": False}[state], bug_class, load, int(seconds),
                 {"race": True, "always": False}[repeatability], scripts.split(), description)
-            for state, bug_class, load, repeatability, scripts, description
+            for state, bug_class, load, seconds, repeatability, scripts, description
             in parse_table_rows((REPRODUCER_DIRECTORY / "README.md").read_text())]
 
 

@@ -19,6 +19,7 @@ from hanging_disk import freeze_file_system, mount_hanging_disk
 from kernel_support import LIBC
 from known_issues import check_promise, expect_failure
 from local_cluster import MENDFS_BINARY, get_error_code, list_child_ids, run_command, wait_until
+from posix_support import KERNEL_VERSION
 
 
 @pytest.fixture
@@ -27,6 +28,12 @@ def mount_point(work_directory):
     path.mkdir()
     yield path
     run_command("umount", "--lazy", path, check=False)
+
+
+def unmount_replacement(mount_point, *options):
+    """Before Linux 6.5, the failed mount stays below the one that has replaced it."""
+    for _ in range(1 if KERNEL_VERSION >= (6, 5) else 2):
+        run_command("umount", *options, mount_point)
 
 
 def test_signal_to_the_job_leaves_its_background_mount(cluster, mount_point):
@@ -58,7 +65,7 @@ def test_failed_mount_refuses_calls_until_the_next_mount(cluster, mount_point, f
             run_command(*command)
         assert run_command(*command, *flags, "-o", option, check=False).returncode == 1
         assert get_error_code((mount_point / "frame").touch) == expected_code
-    run_command("umount", mount_point)
+    unmount_replacement(mount_point)
     assert os.listdir(mount_point) == [] and os.listdir(cluster.mounts[0]) == ["frame"]
 
 
@@ -118,7 +125,7 @@ def test_file_system_below_a_failed_mount_keeps_its_files(cluster, mount_point):
     run_command(*command, "-o", "unknown", check=False)
     assert get_error_code((mount_point / "frame").touch) == errno.ENOTCONN
     run_command(*command)
-    run_command("umount", "--lazy", mount_point)
+    unmount_replacement(mount_point, "--lazy")
     assert os.listdir(mount_point) == ["local"]
 
 

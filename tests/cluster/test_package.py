@@ -7,6 +7,7 @@ import pytest
 
 import local_cluster
 from local_cluster import MENDFS_BINARY, parse_report, run_command, run_mendfs
+from posix_support import KERNEL_VERSION
 
 
 @pytest.fixture
@@ -151,7 +152,23 @@ def test_mount_replaces_a_failed_one_and_a_failed_one_hides_no_mount(package_roo
         echo pixels >"$2/frame"
         findmnt --noheadings --output FSTYPE "$2"
         """, work_directory / "absent.toml", mount_point, fstab)
-    assert output.stdout.split() == ["failed"] * 3 + ["fuse.mendfs"]
+    assert output.stdout.split() == ["failed"] * 3 + ["fuse"] * (KERNEL_VERSION < (6, 5)) + ["fuse.mendfs"]
+    assert (packaged_cluster.mounts[0] / "frame").read_text() == "pixels\n"
+
+
+def test_mount_from_fstab_replaces_a_dead_one(package_root, packaged_cluster, work_directory):
+    mount_point, fstab = work_directory / "mount", work_directory / "fstab"
+    mount_point.mkdir()
+    fstab.write_text(f"{packaged_cluster.config} {mount_point} mendfs _netdev 0 0\n")
+    run_in_overlay(package_root, """
+        trap 'umount "$2"' EXIT
+        mendfs mount --foreground --config "$1" "$2" &
+        until mountpoint --quiet "$2"; do sleep 0.1; done
+        kill -KILL $!
+        until [[ $(ls "$2" 2>&1) == *"not connected" ]]; do sleep 0.1; done
+        mount --fstab "$3" "$2"
+        echo pixels >"$2/frame"
+        """, packaged_cluster.config, mount_point, fstab)
     assert (packaged_cluster.mounts[0] / "frame").read_text() == "pixels\n"
 
 

@@ -51,7 +51,8 @@ def make_parameter(bug):
 
 
 @pytest.mark.timeout(0)  # Each script has its own timeout.
-@pytest.mark.parametrize("bug", map(make_parameter, read_bugs()))
+@pytest.mark.parametrize(
+    "bug", map(make_parameter, sorted(read_bugs(), key=lambda bug: -bug.duration_seconds)))
 def test_bug_does_not_show(bug, work_directory):
     """The pass of an open bug that is no race fails as unexpected, but only after several attempts."""
     attempt_count = MAX_OPEN_BUG_ATTEMPTS if bug.is_open and not bug.is_race else 1

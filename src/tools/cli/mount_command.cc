@@ -162,10 +162,9 @@ void CoverMountPoint(const MountOptions& options) {
     spdlog::warn("the local directory {} stays accessible: {}", mount_point.string(), result.error().message);
 }
 
-// Removes a failed mount as late as possible, because that uncovers the local directory.
 Result<> ReplaceFailedMount(MountOptions options) {
   RETURN_IF_ERROR(ExtractOwnOptions(options));
-  options.prepare_mount_point = [&] { return RemoveFailedMount(options.mount_point); };
+  options.attach_mount = MountInPlaceOfFailedMount;
   return RunMount(options);
 }
 

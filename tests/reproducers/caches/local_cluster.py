@@ -75,9 +75,9 @@ def run_reproduction(find_bug):
         description = find_bug()
     except Exception:
         traceback.print_exc()
-        print("VERDICT: set-up failed")
+        print("set-up failed")
         sys.exit(2)
-    print(f"VERDICT: BUG: {description}" if description else "VERDICT: no bug")
+    print(f"BUG: {description}" if description else "OK: the bug did not show")
     sys.exit(1 if description else 0)
 
 

@@ -1,4 +1,4 @@
-"""Through NFS-Ganesha the group reads a file with group::--- (J8), and F_GETLK misses a lock of the farm.
+"""Through NFS-Ganesha the group reads a file with group::---, and F_GETLK misses a lock of the farm.
 
 Control: the mode denies the group, and an NFS client holds the lock. With --local, Ganesha exports a local
 directory instead of mendfs.
@@ -40,7 +40,7 @@ def main():
         os.chmod(f"{farm_directory}/secret", 0o600)
         if not IS_CONTROL:
             run_command("setfacl", "-m", "user:601:rw", f"{farm_directory}/secret")
-        cluster.start_ganesha()
+        cluster.start_ganesha(EXAMPLE_DIRECTORY / "ganesha.conf")
         is_readable = has_succeeded(lambda: NfsClient(602, 700).read_file("/secret"))
         with open(f"{farm_directory}/scene", "r+b") as file:
             if IS_CONTROL:

@@ -8,14 +8,12 @@ import os
 import signal
 import time
 
-from gateway_cluster import EXAMPLE_DIRECTORY, IS_CONTROL, NfsClient, publish_file, run_script, start_cluster
+from gateway_cluster import IS_CONTROL, NfsClient, publish_file, run_script, start_cluster
 
 NFS4_F_TLOCK = 1
 
 
 def main():
-    if not (EXAMPLE_DIRECTORY / "ganesha.conf").exists():
-        return False, "no configuration for Ganesha is shipped"
     with start_cluster() as cluster:
         os.umask(0)
         farm_directory = cluster.mounts[0]

@@ -21,6 +21,7 @@ CHECKOUT = Path(EXECUTABLE).parents[1]
 EXAMPLE_DIRECTORY = CHECKOUT / "examples/workstations"
 IS_CONTROL = "--control" in sys.argv
 GATEWAY_MOUNT = "/mnt/frames"
+SAMBA_MOUNT_OPTIONS = "outage_timeout=86400"  # As in docs/workstations.md.
 SAMBA_USER, SAMBA_PASSWORD = "daemon", "password"
 LIBC = ctypes.CDLL(None, use_errno=True)
 CLONE_NEWNS, CLONE_NEWNET, MNT_DETACH = 0x20000, 0x40000000, 2
@@ -123,7 +124,7 @@ class Cluster:
         wait_until(lambda: is_listening(445), "smbd listens")
         return process
 
-    def start_ganesha(self, config=EXAMPLE_DIRECTORY / "ganesha.conf"):
+    def start_ganesha(self, config=Path(__file__).with_name("ganesha.conf")):
         # The grace period only delays the first open by 90 s.
         copy = Path(self.directory, "ganesha.conf")
         copy.write_text(Path(config).read_text().replace("NFSV4 {", "NFSV4 {\n    Graceless = true;"))

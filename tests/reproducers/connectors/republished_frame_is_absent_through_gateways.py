@@ -1,6 +1,6 @@
-"""Beside a publisher, Samba gives ENOENT for a frame that always exists, and Ganesha for its directory (J9).
+"""Beside a publisher, Samba gives ENOENT for a frame that always exists.
 
-Control: no publisher. With --local, the gateways export a local directory instead of mendfs.
+Control: no publisher. With --local, Samba exports a local directory instead of mendfs.
 """
 import collections
 import multiprocessing
@@ -8,8 +8,9 @@ import os
 import random
 import sys
 import time
+from pathlib import Path
 
-from gateway_cluster import (EXAMPLE_DIRECTORY, GATEWAY_MOUNT, IS_CONTROL, NfsClient, connect_smb,
+from gateway_cluster import (EXAMPLE_DIRECTORY, GATEWAY_MOUNT, IS_CONTROL, SAMBA_MOUNT_OPTIONS, connect_smb,
                              publish_file, run_command, run_script, start_cluster)
 
 FRAME_COUNT = 200
@@ -38,35 +39,28 @@ def count_outcomes(paths, is_correct, duration_seconds):
 def main():
     with start_cluster() as cluster:
         os.umask(0)
+        config = EXAMPLE_DIRECTORY / "smb.conf"
         if "--local" in sys.argv:
+            text = config.read_text().replace("root preexec close = yes", "root preexec =")
+            (config := Path(cluster.directory, "smb.conf")).write_text(text)
             farm_directory = f"{cluster.directory}/local"
             os.mkdir(farm_directory)
             run_command("mount", "--bind", farm_directory, GATEWAY_MOUNT)
         else:
             farm_directory = cluster.mounts[0]
-            cluster.start_gateway_mount()
+            cluster.start_gateway_mount(SAMBA_MOUNT_OPTIONS)
         os.mkdir(f"{farm_directory}/shot")
         paths = [f"{farm_directory}/shot/{index}.exr" for index in range(FRAME_COUNT)]
         for path in paths:
             publish_file(path, b"pixels")
-        cluster.start_samba()
+        cluster.start_samba(config)
         smb_client = connect_smb()
-        results = {
-            "Samba reads": count_outcomes(
-                paths[:1],
-                lambda: smb_client.open("smb://127.0.0.1/frames/shot/0.exr").read() == b"pixels",
-                30,
-            )
-        }
-        if (EXAMPLE_DIRECTORY / "ganesha.conf").exists():
-            cluster.start_ganesha()
-            nfs_client = NfsClient()
-            results["Ganesha listings"] = count_outcomes(
-                paths,
-                lambda: sum(name.endswith(".exr") for name in nfs_client.list_names("/shot")) == FRAME_COUNT,
-                15,
-            )
-        return any(set(outcomes) != {"correct"} for outcomes in results.values()), str(results)
+        outcomes = count_outcomes(
+            paths[:1], lambda: smb_client.open("smb://127.0.0.1/frames/shot/0.exr").read() == b"pixels", 30
+        )
+        if "correct" not in outcomes:
+            raise RuntimeError(f"no read has succeeded: {outcomes}")
+        return set(outcomes) != {"correct"}, f"reads: {outcomes}"
 
 
 run_script(main)

@@ -7,13 +7,19 @@ import multiprocessing
 import os
 import time
 
-from gateway_cluster import (EXAMPLE_DIRECTORY, EXECUTABLE, IS_CONTROL, connect_smb, publish_file,
-                             run_command, run_script, start_cluster)
+from gateway_cluster import (EXECUTABLE, GATEWAY_MOUNT, IS_CONTROL, SAMBA_MOUNT_OPTIONS, connect_smb,
+                             publish_file, run_command, run_script, start_cluster)
 
 SHARE_URL = "smb://127.0.0.1/frames"
 DIRECTORY_COUNT, FRAME_COUNT = 8, 6
-# If the manual comes to prescribe options for the gateway's mount, pass them in this variable.
-MOUNT_OPTIONS = os.environ.get("GATEWAY_MOUNT_OPTIONS", "rw")
+
+
+def is_share_accessible():
+    try:
+        connect_smb().opendir(SHARE_URL).getdents()
+    except Exception:
+        return False
+    return True
 
 
 def main():
@@ -25,8 +31,12 @@ def main():
             os.mkdir(f"{cluster.mounts[0]}/shot{directory_index}")
             for index in range(FRAME_COUNT):
                 publish_file(f"{cluster.mounts[0]}/shot{directory_index}/frame{index}", b"pixels")
-        cluster.start_gateway_mount(MOUNT_OPTIONS)
-        cluster.start_samba(EXAMPLE_DIRECTORY / "smb.conf")
+        cluster.start_gateway_mount()
+        cluster.start_samba()
+        # A share that accepts a mount with the default options must give right answers with it.
+        if not is_share_accessible():
+            run_command("umount", "--lazy", GATEWAY_MOUNT)
+            cluster.start_gateway_mount(SAMBA_MOUNT_OPTIONS)
         client = connect_smb()
         client.opendir(SHARE_URL).getdents()
         # The root directory must stay readable, so the outage is that of the last set.

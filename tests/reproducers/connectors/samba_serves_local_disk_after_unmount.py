@@ -6,11 +6,10 @@ import os
 import subprocess
 import time
 
-from gateway_cluster import (GATEWAY_MOUNT, IS_CONTROL, SAMBA_PASSWORD, SAMBA_USER, publish_file, run_script,
-                             start_cluster)
+from gateway_cluster import (GATEWAY_MOUNT, IS_CONTROL, SAMBA_MOUNT_OPTIONS, SAMBA_PASSWORD, SAMBA_USER,
+                             publish_file, run_script, start_cluster)
 
-# With 755 only the listing is wrong. If the manual comes to prescribe a mode, pass it in this variable.
-COVERED_DIRECTORY_MODE = int(os.environ.get("COVERED_DIRECTORY_MODE", "777"), 8)
+COVERED_DIRECTORY_MODE = 0o777  # With 0o755 only the listing is wrong.
 
 
 def start_client():
@@ -28,7 +27,7 @@ def main():
         os.chmod(GATEWAY_MOUNT, COVERED_DIRECTORY_MODE)
         publish_file(f"{GATEWAY_MOUNT}/local-marker", b"local")
         os.chmod(cluster.mounts[0], 0o777)
-        cluster.start_gateway_mount()
+        cluster.start_gateway_mount(SAMBA_MOUNT_OPTIONS)
         cluster.start_samba()
         if not IS_CONTROL:
             client = start_client()
@@ -40,6 +39,9 @@ def main():
         if IS_CONTROL:
             client = start_client()
         output = client.communicate(f"ls\nput {os.path.abspath(__file__)} scene\n", timeout=60)[0]
+        print(output)
+        if not IS_CONTROL and "tree connect failed" in output:
+            raise RuntimeError("the share has refused the client before the unmount")
         is_listed, is_written = "local-marker" in output, os.path.exists(f"{GATEWAY_MOUNT}/scene")
         return (
             is_listed or is_written,
