@@ -58,6 +58,9 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{171, &Inode::project_clock},
     Field{172, &Inode::project_settings},
     Field{180, &Inode::trash_link_ids},
+    Field{181, &Inode::trash_pin},
+    Field{182, &Inode::trash_seconds},
+    Field{183, &Inode::keeper_state},
 };
 
 template <>
@@ -121,6 +124,9 @@ inline constexpr auto kFields<SlotGate> = std::tuple{
     Field{8, &SlotGate::needs_release},
     Field{9, &SlotGate::seal_timeout_nanoseconds},
     Field{10, &SlotGate::arrival_move_id},
+    Field{11, &SlotGate::erased_move_id},
+    Field{12, &SlotGate::kept_file_ids},
+    Field{13, &SlotGate::kept_files_move_id},
 };
 
 template <>

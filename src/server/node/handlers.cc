@@ -2,6 +2,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "cluster/layout.h"
+#include "server/heal/maintenance/free_space.h"
 #include "server/heal/maintenance/lost_announcements.h"
 #include "server/heal/membership/range_export.h"
 #include "server/heal/moves/import_accept.h"
@@ -192,7 +193,8 @@ Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const AnnounceUnlin
   // The attributes of an open file must not depend on the set of the commit key.
   const Key& key = request.unlink.inode_key;
   if (heal_context_.open_files.CountOtherUsers(request.client_id, GetFileId(key)) > 0 ||
-      replica_.gates.Get(GetSlot(key)).keeps_orphans)
+      heal_context_.open_files.HasLostReports() ||
+      replica_.gates.Get(GetSlot(key)).MayLackReport(GetFileId(key)))
     co_return false;
   co_return co_await acceptor_.AnnounceUnlink(request.unlink);
 }
@@ -285,8 +287,9 @@ Task<Outcome<FetchOpenFilesRequest::Reply>> Server::Handle(const Caller& /*calle
 Task<Outcome<UserCount>> Server::Handle(const Caller& /*caller*/,
                                         const CountOtherUsersRequest& request) const {
   const SlotGate gate = replica_.gates.Get(GetSlot(MakeInodeKey(request.file_id)));
-  co_return UserCount{heal_context_.open_files.CountOtherUsers(request.client_id, request.file_id),
-                      gate.keeps_orphans ? std::optional(gate.other_set_index) : std::nullopt};
+  co_return UserCount{
+      heal_context_.open_files.CountOtherUsers(request.client_id, request.file_id),
+      gate.MayLackReport(request.file_id) ? std::optional(gate.other_set_index) : std::nullopt};
 }
 
 Task<Outcome<SilentHolders>> Server::Handle(const Caller& /*caller*/,
@@ -458,6 +461,11 @@ Task<Outcome<UsageReply>> Server::Handle(const Caller& /*caller*/, const ReadUsa
   return usage_counter_.ReadUsage(request);
 }
 
+Task<Outcome<FreeSpaceReply>> Server::Handle(const Caller& /*caller*/,
+                                             const MeasureFreeSpaceRequest& request) {
+  co_return co_await MeasureFreeSpace(heal_context_, digests_, request);
+}
+
 Task<Outcome<TrackerId>> Server::Handle(const Caller& /*caller*/, const StartTrackerRequest& request) {
   co_return HandleStartTracker(replica_, request);
 }
@@ -485,6 +493,11 @@ Task<Outcome<MoveStatus>> Server::Handle(const Caller& /*caller*/, const GetMove
 Task<Outcome<ListClosedSlotsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
                                                             const ListClosedSlotsRequest& request) const {
   co_return ListClosedSlots(heal_context_, request.slots);
+}
+
+Task<Outcome<ListReportedFilesRequest::Reply>> Server::Handle(const Caller& /*caller*/,
+                                                              const ListReportedFilesRequest& request) const {
+  co_return ListReportedFiles(heal_context_, request.slots);
 }
 
 void Server::MarkDamagedFile(const Key& key, uint64_t blob_bytes) {

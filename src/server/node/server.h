@@ -127,12 +127,15 @@ class Server {
   Task<Outcome<ReadReply>> Handle(const Caller& caller, const PrepareRewriteRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const SkipPeerRequest& request);
   Task<Outcome<UsageReply>> Handle(const Caller& caller, const ReadUsageRequest& request);
+  Task<Outcome<FreeSpaceReply>> Handle(const Caller& caller, const MeasureFreeSpaceRequest& request);
   Task<Outcome<TrackerId>> Handle(const Caller& caller, const StartTrackerRequest& request);
   Task<Outcome<PollTrackerReply>> Handle(const Caller& caller, const PollTrackerRequest& request);
   Task<Outcome<int64_t>> Handle(const Caller& caller, const SetLeaseDeadlineRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const ImportSlotStateRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const ForwardImportRequest& request);
   Task<Outcome<MoveStatus>> Handle(const Caller& caller, const GetMoveStatusRequest& request);
+  Task<Outcome<ListReportedFilesRequest::Reply>> Handle(const Caller& caller,
+                                                        const ListReportedFilesRequest& request) const;
   Task<Outcome<ListClosedSlotsRequest::Reply>> Handle(const Caller& caller,
                                                       const ListClosedSlotsRequest& request) const;
   Task<Outcome<SlotMapReply>> Handle(const Caller& caller, const GetSlotMapRequest& request);
