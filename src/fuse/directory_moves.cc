@@ -21,6 +21,7 @@ namespace {
 
 constexpr Duration kMoveTimeout = 1s;
 constexpr Duration kLockedMoveTimeout = 50ms;
+constexpr Duration kLockPollInterval = 100ms;
 constexpr Duration kMoveRetryDelay = 1ms;
 
 // Relative to the mount point, with a trailing slash unless it is empty. Fails with EXDEV outside the mounted
@@ -45,7 +46,17 @@ bool IsUnderParent(const NodeTable& nodes, NodeId node_id, FileId parent_id) {
 }
 
 bool IsMoveNeeded(const Adapter& adapter, NodeId node_id, FileId parent_id) {
-  return !IsUnderParent(adapter.nodes, node_id, parent_id) || adapter.directory_moves.contains(node_id);
+  const auto move = adapter.directory_moves.find(node_id);
+  return !IsUnderParent(adapter.nodes, node_id, parent_id) ||
+         (move != adapter.directory_moves.end() && !move->second.is_cancelled);
+}
+
+// The lookup of a move can wait for the lock of a directory that is no longer the parent.
+void CancelObsoleteMove(Adapter& adapter, NodeId node_id, FileId parent_id) {
+  const auto move = adapter.directory_moves.find(node_id);
+  if (move != adapter.directory_moves.end() && move->second.parent_id != parent_id &&
+      !move->second.new_location)
+    move->second.is_cancelled = true;
 }
 
 struct MoveTarget {
@@ -62,6 +73,7 @@ Task<Result<std::optional<MoveTarget>>> FindMoveTarget(Adapter& adapter, NodeId 
   if (HasErrorCode(inode, ESTALE)) co_return std::nullopt;
   CO_RETURN_IF_ERROR(inode);
   MoveTarget target{.parent_id = (*inode)->parent_id};
+  CancelObsoleteMove(adapter, node_id, target.parent_id);
   if ((*inode)->link_ids.empty() || !IsMoveNeeded(adapter, node_id, target.parent_id)) co_return std::nullopt;
   // The inode follows a move after its commit, so a lookup can be more recent.
   const Location old_location{nodes.GetFileId(nodes.FindDirectoryLocation(node_id)->parent_id),
@@ -92,6 +104,7 @@ Task<Result<>> LookUpPath(Adapter& adapter, NodeId node_id, std::string path, st
 Task<> MoveDentry(Adapter& adapter, NodeId node_id, MoveTarget target, std::shared_ptr<Result<>> output) {
   const NodeReference reference(adapter.nodes, node_id);
   Result<> result = co_await LookUpPath(adapter, node_id, target.parent_path + target.name, target.name);
+  if (adapter.directory_moves.at(node_id).is_cancelled) result = MakeError(EAGAIN);
   if (result && !IsUnderParent(adapter.nodes, node_id, target.parent_id)) {
     // An alias has the name, and would lose its mounts and working directories. The node gets a temporary
     // name, which a second lookup removes, so that getcwd fails instead of showing it.
@@ -99,6 +112,7 @@ Task<> MoveDentry(Adapter& adapter, NodeId node_id, MoveTarget target, std::shar
     result = co_await LookUpPath(adapter, node_id, target.parent_path + name, name);
     std::ignore = co_await LookUpPath(adapter, node_id, target.parent_path + name, {});
   }
+  if (adapter.directory_moves.at(node_id).is_cancelled) result = MakeError(EAGAIN);
   if (result) adapter.nodes.SetDirectoryName(node_id, target.name);
   *output = result;
   adapter.directory_moves.erase(node_id);
@@ -216,7 +230,9 @@ Task<Result<bool>> FollowMove(Request& request, NodeId node_id) {
   // A rename checks its directories again under the locks that a move needs. ESTALE makes it release them.
   const bool may_hold_locks =
       request.GetThreadHistory().HasLookupAt(node_id) && co_await IsChangingName(request) == true;
+  const Timing& timing = request.session.cluster.timing;
   std::optional<TimePoint> deadline;
+  bool is_waiting_for_locks = false;
   Result<> result;
   do {
     Result<std::optional<MoveTarget>> target = co_await FindMoveTarget(adapter, node_id);
@@ -224,13 +240,28 @@ Task<Result<bool>> FollowMove(Request& request, NodeId node_id) {
     if (HasErrorCode(target, ENOENT) || HasErrorCode(target, ESTALE)) target.error().code = EAGAIN;
     if (!HasErrorCode(target, EAGAIN) && !HasErrorCode(target, ENAMETOOLONG) && !HasErrorCode(target, EXDEV))
       CO_RETURN_IF_ERROR(target);
-    if (!deadline)
-      deadline = adapter.scheduler.GetTime() + (may_hold_locks ? kLockedMoveTimeout : kMoveTimeout);
+    const TimePoint now = adapter.scheduler.GetTime();
+    if (!deadline) deadline = now + (may_hold_locks ? kLockedMoveTimeout : kMoveTimeout);
     result = target.map([](const auto&) {});
-    if (target) result = co_await TryMoveDentry(adapter, node_id, std::move(**target), *deadline);
+    if (target) {
+      result = co_await TryMoveDentry(adapter, node_id, std::move(**target),
+                                      is_waiting_for_locks ? now + kLockPollInterval : *deadline);
+    }
     if (result) co_return true;
     co_await adapter.scheduler.Sleep(kMoveRetryDelay);
+    // The holder of a lock may wait for an outage. Any other call holds no lock that the move needs.
+    if (!is_waiting_for_locks && !may_hold_locks && adapter.scheduler.GetTime() >= *deadline &&
+        co_await IsChangingName(request) == false) {
+      is_waiting_for_locks = true;
+      *deadline += timing.outage_timeout + timing.operation_timeout;
+    }
+    if (is_waiting_for_locks && (adapter.is_stopping || request.call.PollInterrupt()))
+      co_return MakeError(EINTR);
   } while (HasErrorCode(result, EAGAIN) && adapter.scheduler.GetTime() < *deadline);
+  if (is_waiting_for_locks && HasErrorCode(result, EAGAIN)) {
+    co_return MakeError(EIO, "another client has moved directory {}, and the kernel's locks have stayed busy",
+                        request.GetFileId(node_id));
+  }
   if (adapter.scheduler.GetTime() >= adapter.next_error_log_time) {
     adapter.next_error_log_time = adapter.scheduler.GetTime() + kMoveTimeout;
     spdlog::warn("a call gets ESTALE, because another client has moved directory {} and {}; use its new path",
@@ -286,7 +317,7 @@ Task<> WaitForDentryMoves(Adapter& adapter, FileId file_id) {
 std::optional<NodeId> FindMovingNode(Adapter& adapter, NodeId parent_id, std::string_view name) {
   const NodeTable& nodes = adapter.nodes;
   for (auto& [node_id, move] : adapter.directory_moves) {
-    if (move.name != name || move.parent_id != nodes.GetFileId(parent_id)) continue;
+    if (move.is_cancelled || move.name != name || move.parent_id != nodes.GetFileId(parent_id)) continue;
     move.new_location.reset();  // A further lookup shows that the kernel has rejected the reply.
     const NodeId other_id = nodes.FindNode({parent_id, name}).value_or(node_id);
     if (other_id == node_id || nodes.GetFileId(other_id) != nodes.GetFileId(node_id)) return node_id;
@@ -300,7 +331,7 @@ Task<Result<>> HandleMoveLookup(Request& request, fuse_ino_t parent_id, NodeId n
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await GetAttributes(request.session, request.GetFileId(node_id)));
   const auto move = adapter.directory_moves.find(node_id);
-  if (move == adapter.directory_moves.end()) co_return MakeError(ENOENT);
+  if (move == adapter.directory_moves.end() || move->second.is_cancelled) co_return MakeError(ENOENT);
   move->second.new_location = NodeLocation(parent_id, name);
   RecordAttributes(adapter, node_id, attributes);
   const fuse_entry_param entry = ConvertToEntry(node_id, attributes);

@@ -19,7 +19,8 @@ Task<Result<std::string>> FindDirectoryName(Adapter& adapter, FileId parent_id, 
 bool MayHaveOtherParent(const Request& request, NodeId node_id, FileId parent_id);
 
 // Moves the node's dentry to the directory's current parent. Returns false after a reply with ESTALE, if the
-// mount point is covered or detached, or if the kernel's locks stay busy. The kernel repeats a call by name.
+// mount point is covered or detached, or if the kernel's locks stay busy and the caller may hold one. The
+// kernel repeats a call by name. Any other caller waits for those locks.
 Task<Result<bool>> FollowMove(Request& request, NodeId node_id);
 
 // Must precede each reply that lets the kernel cache the node's name, which a rename then does not look up.

@@ -26,7 +26,12 @@ struct MountOptions {
   bool allows_unavailable = false;
   bool buffers_writes = false;  // See fuse::Adapter::buffers_writes.
   bool caches_reads = false;    // See fuse::Adapter::caches_reads.
-  bool uses_leases = true;      // Without leases, every lookup and read asks a quorum.
+  // Lets the kernel cache attributes and the names of busy directories, which saves up to two requests to the
+  // mount for each component of a path. It is off because the kernel starts a timeout only when the calling
+  // thread runs again, so a thread that stalls for 0.25 s can leave an old name. Turn it on where processors
+  // are never saturated. See journal/bugs/stalled-thread-caches-old-name.md.
+  bool caches_paths = false;
+  bool uses_leases = true;  // Without leases, every lookup and read asks a quorum.
   // Lets a virtual machine use leases. It is off because a guest could then read old data after a pause. Turn
   // it on for a guest that is never paused, saved or migrated. See journal/paused-virtual-machines.md.
   bool is_never_paused = false;

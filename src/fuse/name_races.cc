@@ -16,8 +16,10 @@ namespace mendfs::fuse {
 namespace {
 
 constexpr Duration kSystemCallPollInterval = 100us;
-// From the first lookup of a repeated call to its request. For an unknown thread, from the reply with ESTALE.
-constexpr Duration kRetryTimeout = 1s;
+// From the first lookup of a repeated call to its request, which ends the wait sooner.
+constexpr Duration kRetryTimeout = 1h;
+// From the reply with ESTALE. No request of the unknown threads shows that the call has ended.
+constexpr Duration kUnknownThreadRetryTimeout = 1s;
 
 #ifdef SYS_rename
 constexpr std::array<int64_t, 5> kNameChangeCalls{SYS_rename, SYS_renameat, SYS_renameat2, SYS_rmdir,
@@ -40,7 +42,9 @@ bool IsRetryPending(const Request& request, const NodeLocation& target) {
 }
 
 void ExpectRetry(const Request& request, const NodeLocation& target) {
-  request.GetThreadHistory().retry_deadlines[target] = request.adapter.scheduler.GetTime() + kRetryTimeout;
+  const bool is_thread_known = request.GetThreadId() != LeaseExport::kUnknownThreadId;
+  request.GetThreadHistory().retry_deadlines[target] =
+      request.adapter.scheduler.GetTime() + (is_thread_known ? kRetryTimeout : kUnknownThreadRetryTimeout);
 }
 
 void ForgetRetries(const Request& request) {
@@ -108,7 +112,9 @@ void RecordTargetLookup(const Request& request, const NodeLocation& location) {
 
 Task<bool> IsRetriedTarget(Request& request, NodeLocation location) {
   if (!IsRetryPending(request, location)) co_return false;
-  co_return (co_await IsChangingName(request)).value_or(true);
+  const bool is_retry = (co_await IsChangingName(request)).value_or(true);
+  if (!is_retry) ForgetRetries(request);
+  co_return is_retry;
 }
 
 void RecordFailedLookup(const Request& request, const NodeLocation& location) {

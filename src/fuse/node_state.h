@@ -91,7 +91,7 @@ struct VersionPin {
 };
 
 struct NodeState {
-  bool IsDetached() const { return pin != nullptr && pin->is_detached; }
+  bool IsDetached() const { return is_isolated || (pin != nullptr && pin->is_detached); }
   bool IsOutdated() const { return pin != nullptr && pin->is_outdated; }
 
   // The kernel applies replies in any order, so its i_size can become any size that it has been told since
@@ -121,11 +121,15 @@ struct NodeState {
   uint64_t created_parent_id = 0;  // The directory node of a CREATE, which records no location.
   size_t handle_count = 0;
   std::unique_ptr<VersionPin> pin;
+  bool is_isolated = false;   // See isolated_nodes.h.
+  bool was_detached = false;  // Lookups return the node only while it is open.
   bool is_wal_index = false;  // See LockWalIndex.
   bool is_wal = false;
-  bool has_lmdb_table_name = false;  // See lmdb_locks.h.
-  pid_t opener_thread_id = 0;        // Of the latest handle.
-  std::list<AccessMode> accesses;    // See PageAccess.
+  bool has_lmdb_table_name = false;     // See lmdb_locks.h.
+  pid_t opener_thread_id = 0;           // Of the latest handle.
+  std::list<AccessMode> accesses;       // See PageAccess.
+  std::shared_ptr<void> lowering_turn;  // See KeepTurnForLowering.
+  TimePoint lowering_turn_deadline;
   // Of the cached pages, advanced by this mount's own changes. More than one means that some are outdated.
   std::vector<ContentVersion> page_versions;
   std::vector<ContentVersion> own_versions;            // Consecutive results of this mount's latest changes.

@@ -75,6 +75,15 @@ ThreadHistory& Request::GetThreadHistory() const {
   return adapter.threads.Touch(MakeThreadKey(GetThreadId()), now);
 }
 
+pid_t Request::GetProcessId() const {
+  const pid_t thread_id = GetThreadId();
+  if (thread_id == LeaseExport::kUnknownThreadId || IsThreadOfProcess(thread_id, thread_id)) return thread_id;
+  pid_t& process_id = GetThreadHistory().process_id;
+  if (process_id == 0 || !IsThreadOfProcess(thread_id, process_id))
+    process_id = ReadProcessId(thread_id).value_or(thread_id);
+  return process_id;
+}
+
 void Request::LogError(const Error& error) const {
   if ((error.code == EIO || error.code == EROFS) && TryStartErrorLog(adapter))
     spdlog::warn("a request of process {} failed: {}", fuse_req_ctx(handle)->pid, FormatError(error));

@@ -121,9 +121,9 @@ def start_routed_cluster(work_directory):
 
 
 @pytest.fixture
-def cluster(start_cluster):
-    """One replica set with two mounts."""
-    return start_cluster()
+def cluster(request, start_cluster):
+    """One replica set with two mounts. An indirect parameter gives their options."""
+    return start_cluster(mount_options=getattr(request, "param", "rw"))
 
 
 @pytest.fixture

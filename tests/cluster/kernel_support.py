@@ -187,9 +187,9 @@ def start_mount(cluster: Cluster, name: str, command_prefix: Sequence[str],
 
 
 @contextmanager
-def mount_in_pid_namespaces(cluster: Cluster) -> Iterator[list[Path]]:
+def mount_in_pid_namespaces(cluster: Cluster, options: str = "rw") -> Iterator[list[Path]]:
     """Yields two further mounts, to which every caller has the thread id 0."""
     prefix = ["unshare", "--pid", "--fork", "--kill-child"]
-    with start_mount(cluster, "container-0", prefix) as first:
-        with start_mount(cluster, "container-1", prefix) as second:
+    with start_mount(cluster, "container-0", prefix, options=options) as first:
+        with start_mount(cluster, "container-1", prefix, options=options) as second:
             yield [first, second]

@@ -16,6 +16,8 @@ requires_shared_mappings = pytest.mark.skipif(
 requires_cached_sendfile = pytest.mark.skipif(KERNEL_VERSION < (7, 3), reason="sendfile reads directly")
 requires_large_requests = pytest.mark.skipif(
     KERNEL_VERSION < (6, 13), reason="a FUSE request of over 256 pages needs Linux 6.13")
+with_cached_paths = pytest.mark.parametrize("cluster", ["cached_paths"], indirect=True)
+with_and_without_cached_paths = pytest.mark.parametrize("cluster", ["rw", "cached_paths"], indirect=True)
 
 
 @contextmanager

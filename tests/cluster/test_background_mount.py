@@ -129,7 +129,8 @@ def test_file_system_below_a_failed_mount_keeps_its_files(cluster, mount_point):
     assert os.listdir(mount_point) == ["local"]
 
 
-@expect_failure("the notifier reloads a recalled directory through the mount point", is_race=True)
+@pytest.mark.parametrize("cluster", ["rw", pytest.param("cached_paths", marks=expect_failure(
+    "the notifier reloads a recalled directory through the mount point", is_race=True))], indirect=True)
 def test_idle_mount_is_not_busy_after_a_foreign_change(cluster):
     (directory := cluster.mounts[0] / "show/shot/frames").mkdir(parents=True)
     mount_id = cluster.get_process_id("mount", 0)

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import run_until_exit, wait_until
-from posix_support import expect_errno, switch_user
+from posix_support import expect_errno, switch_user, with_and_without_cached_paths, with_cached_paths
 
 CALL_COUNT = 100
 ROUND_COUNT = 5
@@ -39,7 +39,16 @@ def wait_until_cached(cluster, path):
                f"the kernel caches {path}", interval_seconds=0)
 
 
+def test_kernel_caches_no_name_and_no_attributes_by_default(cluster):
+    (path := cluster.mounts[0] / "directory").mkdir()
+    deadline = time.monotonic() + 3
+    while time.monotonic() < deadline:
+        # The root's attributes, the name, and the directory's attributes.
+        assert count_requests(cluster, lambda: resolve_repeatedly(path)) >= 3 * CALL_COUNT
+
+
 @pytest.mark.sanitized
+@with_cached_paths
 def test_renamed_directory_is_gone_at_once(cluster):
     reader, writer = cluster.mounts
     (writer / "0").mkdir()
@@ -50,6 +59,7 @@ def test_renamed_directory_is_gone_at_once(cluster):
             (reader / str(index)).stat()
 
 
+@with_and_without_cached_paths
 def test_renamed_directory_is_gone_at_once_while_threads_resolve_it(cluster):
     reader, writer = cluster.mounts
     names = ["even", "odd"]
@@ -70,6 +80,7 @@ def test_renamed_directory_is_gone_at_once_while_threads_resolve_it(cluster):
 
 
 @pytest.mark.sanitized
+@with_cached_paths
 def test_revoked_search_permission_applies_at_once(cluster):
     reader, writer = cluster.mounts
     (writer / "inner").mkdir()
@@ -83,8 +94,9 @@ def test_revoked_search_permission_applies_at_once(cluster):
             (reader / "inner").stat()
 
 
-def test_size_of_a_leased_file_is_current(directories):
-    reader, writer = directories
+@with_and_without_cached_paths
+def test_size_of_a_leased_file_is_current(cluster):
+    reader, writer = cluster.mounts
     (writer / "file").write_bytes(b"old")
     time.sleep(2.5)  # A file is leased once it has been unchanged for two seconds.
     with open(reader / "file", "rb") as file:
@@ -94,8 +106,9 @@ def test_size_of_a_leased_file_is_current(directories):
         assert os.fstat(file.fileno()).st_size == 10
 
 
-def test_size_of_a_leased_file_is_current_for_its_creator(directories):
-    creator, writer = directories
+@with_and_without_cached_paths
+def test_size_of_a_leased_file_is_current_for_its_creator(cluster):
+    creator, writer = cluster.mounts
     with open(creator / "file", "xb", buffering=0) as file:
         file.write(b"old")
         time.sleep(2.5)
@@ -105,6 +118,7 @@ def test_size_of_a_leased_file_is_current_for_its_creator(directories):
         assert os.fstat(file.fileno()).st_size == 10
 
 
+@with_cached_paths
 def test_cache_of_a_frozen_mount_ends_with_its_lease(cluster):
     reader, writer = cluster.mounts
     (writer / "old").mkdir()

@@ -16,7 +16,7 @@ import pytest
 from kernel_support import mount_in_pid_namespaces, poll_attributes, start_mount
 from known_issues import check_promise, expect_failure
 from local_cluster import get_error_code, run_command, wait_until
-from posix_support import requires_shared_mappings, switch_user
+from posix_support import requires_shared_mappings, switch_user, with_and_without_cached_paths
 
 USER_ID, GROUP_ID = 61001, 62001
 # Longer than a lease, and than the timeouts of the kernel's attributes.
@@ -53,6 +53,7 @@ def test_new_owner_can_change_the_mode_through_an_idle_descriptor(cluster):
     check_promise(code == 0, os.strerror(code))
 
 
+@with_and_without_cached_paths
 def test_new_owner_can_change_the_mode_of_a_busy_directory_by_path(cluster):
     path, other_path = (mount / "shot" for mount in cluster.mounts)
     path.mkdir()
@@ -171,15 +172,19 @@ def check_searches_beside_stat_calls(mount, other, changed_name, checked_modes=(
 
 
 @pytest.mark.parametrize("changed_name", ["directory", "."])
+@with_and_without_cached_paths
 def test_search_beside_stat_calls_is_checked_against_the_latest_mode(cluster, changed_name):
     check_searches_beside_stat_calls(*cluster.mounts, changed_name)
 
 
-def test_search_is_checked_against_the_latest_mode_on_an_unprivileged_mount(cluster):
-    with start_mount(cluster, "restricted", ["setpriv", "--bounding-set=-dac_read_search"]) as mount:
+@pytest.mark.parametrize("options", ["rw", "cached_paths"])
+def test_search_is_checked_against_the_latest_mode_on_an_unprivileged_mount(cluster, options):
+    prefix = ["setpriv", "--bounding-set=-dac_read_search"]
+    with start_mount(cluster, "restricted", prefix, options=options) as mount:
         check_searches_beside_stat_calls(mount, cluster.mounts[1], "directory")
 
 
+@with_and_without_cached_paths
 def test_search_is_checked_against_the_latest_mode_on_a_moved_mount(cluster):
     moved_directory = cluster.mounts[0].parent.rename(cluster.directory / "moved mounts")
     try:
@@ -197,6 +202,7 @@ def check_searches_on_a_covered_mount(cluster, checked_mode):
             run_command("umount", "--lazy", cluster.mounts[0])
 
 
+@with_and_without_cached_paths
 def test_search_is_denied_by_the_latest_mode_on_a_covered_mount(cluster):
     check_searches_on_a_covered_mount(cluster, 0o700)
 

@@ -10,6 +10,7 @@ import pytest
 
 from kernel_support import mount_in_pid_namespaces, poll_attributes, start_mount
 from local_cluster import get_error_code, run_command, run_until_exit
+from posix_support import with_and_without_cached_paths, with_cached_paths
 
 # Longer than the age at which an inode gets leases.
 LEASE_AGE_SECONDS = 1.5
@@ -40,6 +41,7 @@ def test_dot_dot_follows_a_move_on_an_unprivileged_mount(cluster):
         check_dot_dot(mount, cluster.mounts[1])
 
 
+@with_and_without_cached_paths
 def test_dot_dot_follows_repeated_moves_of_an_ancestor_with_cached_attributes(cluster):
     mount, other = cluster.mounts
     (other / "0/shot/take").mkdir(parents=True)
@@ -132,6 +134,7 @@ def test_rename_uses_the_current_ancestors_of_a_working_directory(cluster, sourc
 @pytest.mark.parametrize("cache_seconds", [0, LEASE_AGE_SECONDS])
 @pytest.mark.parametrize("source, destination, new_path", [
     ("{mount}/shots", "shots", "take/work/shots"), ("output", "{mount}/shots", "shots")])
+@with_and_without_cached_paths
 def test_rename_follows_the_move_of_an_ancestor(cluster, source, destination, new_path, cache_seconds):
     mount, other = cluster.mounts
     (mount / "shots/take/work/output").mkdir(parents=True)
@@ -159,13 +162,14 @@ def check_rename_of_a_busy_directory(mount, other, source, destination, new_path
 @pytest.mark.parametrize("delay_seconds", [0, LEASE_AGE_SECONDS])
 @pytest.mark.parametrize("source, destination, new_path", [
     ("{mount}/shots", "shots", "take/work/shots"), ("output", "{mount}/shots", "shots")])
+@with_cached_paths
 def test_rename_of_a_busy_directory_follows_the_move_of_an_ancestor(cluster, source, destination, new_path,
                                                                     delay_seconds):
     check_rename_of_a_busy_directory(*cluster.mounts, source, destination, new_path, delay_seconds)
 
 
 def test_rename_of_a_busy_directory_follows_the_move_of_an_ancestor_without_thread_ids(start_cluster):
-    with mount_in_pid_namespaces(start_cluster(mount_count=0)) as mounts:
+    with mount_in_pid_namespaces(start_cluster(mount_count=0), "cached_paths") as mounts:
         check_rename_of_a_busy_directory(*mounts, "{mount}/shots", "shots", "take/work/shots", 0)
 
 

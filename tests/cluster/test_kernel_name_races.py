@@ -103,7 +103,6 @@ def test_renames_that_queue_for_seconds_onto_a_moving_directory_give_no_transien
     rename_onto_a_moving_directory(*cluster.mounts, [f"{index}-" for index in range(256)])
 
 
-@expect_failure("the mount recognizes a repeated call for only 1 s after its lookup", is_race=True)
 def test_rename_onto_a_moving_directory_succeeds_on_a_stalling_mount(cluster):
     def stall_mount(stop_event):
         while not stop_event.wait(0.05):
@@ -117,11 +116,11 @@ def test_rename_onto_a_moving_directory_succeeds_on_a_stalling_mount(cluster):
     deadline = time.monotonic() + RACE_SECONDS
     with run_until_exit([stall_mount]):
         error_code = get_error_code(lambda: rename_onto_a_moving_directory(*cluster.mounts, "abcdefgh"))
-    if error_code != 0:
-        raise BrokenPromiseError(f"a rename gave the errno value {error_code}")
+    assert error_code == 0
 
 
-@expect_failure("the kernel repeats a call only once", is_race=True)
+@pytest.mark.parametrize("cluster", ["rw", pytest.param("cached_paths", marks=expect_failure(
+    "the kernel repeats a call only once", is_race=True))], indirect=True)
 def test_rename_onto_a_cached_name_whose_directories_move_away_succeeds(cluster):
     directories = [[mount / str(index) for mount in cluster.mounts] for index in range(60)]
 

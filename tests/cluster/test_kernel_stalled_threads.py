@@ -14,7 +14,8 @@ STALL_SECONDS = 0.7
 
 
 @pytest.mark.exclusive
-@expect_failure("the timeout of a cached name is relative, and starts in the caller", is_race=True)
+@pytest.mark.parametrize("cluster", ["rw", pytest.param("cached_paths", marks=expect_failure(
+    "the timeout of a cached name is relative, and starts in the caller", is_race=True))], indirect=True)
 def test_old_name_is_gone_after_a_thread_has_stalled_in_its_lookup(cluster):
     def occupy_processor():
         os.sched_setaffinity(0, [processor])

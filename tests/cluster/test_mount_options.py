@@ -96,7 +96,7 @@ def test_working_directory_follows_moves_only_within_the_subdirectory(cluster, s
     assert os.listdir(mount / "done") == ["marker"]
 
 
-@pytest.mark.parametrize("option", ["root_squash", "subdirectory=/"])
+@pytest.mark.parametrize("option", ["root_squash", "cached_paths", "subdirectory=/"])
 def test_remount_cannot_change_the_option(cluster, show, mount_with, option):
     mount = mount_with("subdirectory=/shows")
     command = ["mount", "--check-remount", "--config", cluster.config, mount, "-o"]
@@ -148,7 +148,7 @@ def test_squashed_root_has_the_rights_of_nobody(cluster, mount_with):
     os.chown(root / "closed", USER_ID, USER_ID)
     os.chown(root / "shared/own", NOBODY_ID, NOBODY_ID)
     os.setxattr(root / "public", "trusted.a", b"x")
-    squashed_root = mount_with("root_squash") / "test"
+    squashed_root = mount_with("root_squash,cached_paths") / "test"
     with switch_user(NOBODY_ID):
         expected_codes = list_error_codes(root)
     assert [name for name, code in expected_codes.items() if code == 0] == [

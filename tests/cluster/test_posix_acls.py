@@ -142,7 +142,7 @@ def test_random_calls_from_another_pid_namespace(start_cluster, work_directory):
 
 
 @pytest.mark.parametrize("file_type", [stat.S_IFREG, stat.S_IFDIR, stat.S_IFIFO])
-@pytest.mark.parametrize("mount_options", ["never_paused", "no_leases"])
+@pytest.mark.parametrize("mount_options", ["never_paused", "never_paused,cached_paths", "no_leases"])
 def test_change_applies_at_once_on_another_mount(start_cluster, file_type, mount_options):
     """The kernel alone checks `access`, the open of a FIFO, and the search of a cached name."""
     def use_file(path):

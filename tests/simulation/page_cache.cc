@@ -29,7 +29,7 @@ Task<Result<std::string>> PageCache::Read(FileId file_id, uint64_t offset, uint3
   Buffer bytes;
   const auto read_pages = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
     SnapshotPointer snapshot;
-    CO_ASSIGN_OR_RETURN(bytes, co_await attempt.ReadBytes({0, kMaxAtomicBytes}, {}, snapshot));
+    CO_ASSIGN_OR_RETURN(bytes, co_await attempt.ReadBytes({0, kMaxAtomicBytes}, snapshot));
     const ContentVersion version = GetContentVersion(*snapshot->value.FindInode());
     // A mount may correct the kernel's size first.
     if (session_.scheduler.DrawRandom() % 16 == 0) {
@@ -73,11 +73,11 @@ bool PageCache::SetDeadline(FileId file_id, TimePoint deadline) {
 }
 
 // Some invalidations block until the deadline drops the pages.
-Task<bool> PageCache::Invalidate(FileId file_id, TimePoint timeout_time) {
+Task<bool> PageCache::Invalidate(FileId file_id) {
   Scheduler& scheduler = session_.scheduler;
   const uint64_t choice = scheduler.DrawRandom() % 64;
   if (choice == 0) {
-    co_await scheduler.SleepUntil(timeout_time);
+    co_await scheduler.Sleep(session_.cluster.timing.lease_duration);
     co_return false;
   }
   co_await scheduler.Sleep(

@@ -35,7 +35,8 @@ class PageCache final : private LeasedPageCache {
 
   bool IsOpen(FileId file_id) override;
   bool SetDeadline(FileId file_id, TimePoint deadline) override;
-  Task<bool> Invalidate(FileId file_id, TimePoint timeout_time) override;
+  Task<bool> Invalidate(FileId file_id) override;
+  Duration EstimateDropDuration() override { return {}; }
 
   Session& session_;
   std::map<FileId, File> files_;

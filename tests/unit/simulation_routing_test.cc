@@ -33,7 +33,7 @@ class PromptPageCache final : public LeasedPageCache {
     Buffer bytes;
     const auto read_pages = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
       SnapshotPointer snapshot;
-      CO_ASSIGN_OR_RETURN(bytes, co_await attempt.ReadBytes({0, 100}, {}, snapshot));
+      CO_ASSIGN_OR_RETURN(bytes, co_await attempt.ReadBytes({0, 100}, snapshot));
       co_return GetContentVersion(*snapshot->value.FindInode());
     };
     EXPECT_TRUE(co_await leases_.ReadUnderLease(file_id, read_pages));
@@ -46,10 +46,11 @@ class PromptPageCache final : public LeasedPageCache {
     deadline_ = deadline;
     return true;
   }
-  Task<bool> Invalidate(FileId /*file_id*/, TimePoint /*timeout_time*/) override {
+  Task<bool> Invalidate(FileId /*file_id*/) override {
     bytes_.reset();
     co_return true;
   }
+  Duration EstimateDropDuration() override { return {}; }
 
   Scheduler& scheduler_;
   std::optional<std::string> bytes_;

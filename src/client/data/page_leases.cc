@@ -18,6 +18,8 @@ namespace {
 constexpr ContentVersion kMaxContentVersion{UINT64_MAX, UINT64_MAX, UINT64_MAX, UINT64_MAX};
 // The time for which a recall waits for a read doubles with each attempt, up to this exponent.
 constexpr int kMaxReadDelayExponent = 7;
+// Of those that nothing waits for. Thousands of leases can end at once, and must not delay a recall.
+constexpr size_t kMaxInvalidationCount = 32;
 
 size_t CountGrants(const Call<PageLeaseRequest>& call, size_t key_index) {
   return std::ranges::count_if(call.replies, [key_index](const auto& reply) {
@@ -39,8 +41,12 @@ TimePoint PageLeases::Lease::GetExpiry(ContentVersion chosen_version) const {
   return expiries[kReplicaCount - kQuorumSize];
 }
 
-PageLeases::PageLeases(Session& session, LeasedPageCache& cache)
-    : session_(session), scheduler_(session.scheduler), timing_(session.cluster.timing), cache_(cache) {
+PageLeases::PageLeases(Session& session, LeasedPageCache& cache, size_t max_lease_count)
+    : session_(session),
+      scheduler_(session.scheduler),
+      timing_(session.cluster.timing),
+      cache_(cache),
+      max_lease_count_(max_lease_count) {
   session_.cluster.handle_page_recall = std::bind_front(&PageLeases::HandleRecall, this);
 }
 
@@ -64,8 +70,7 @@ SnapshotPointer PageLeases::FindLeasedSnapshot(FileId file_id) const {
   return lease.is_invalidating || scheduler_.GetTime() >= end_time ? nullptr : lease.snapshot;
 }
 
-Task<Result<Buffer>> PageLeases::Attempt::ReadBytes(ByteRange range, LockFence fence,
-                                                    SnapshotPointer& read_snapshot) const {
+Task<Result<Buffer>> PageLeases::Attempt::ReadBytes(ByteRange range, SnapshotPointer& read_snapshot) const {
   Session& session = leases_.session_;
   const FileId file_id = lease_->file_id;
   Buffer bytes;
@@ -80,12 +85,12 @@ Task<Result<Buffer>> PageLeases::Attempt::ReadBytes(ByteRange range, LockFence f
     CO_ASSIGN_OR_RETURN(bytes, co_await read);
     co_return {};
   };
-  const SnapshotPointer snapshot = fence.grants.empty() ? leases_.FindLeasedSnapshot(file_id) : nullptr;
+  const SnapshotPointer snapshot = leases_.FindLeasedSnapshot(file_id);
   if (snapshot != nullptr && co_await load_bytes(snapshot)) {
     CountBranch("page read without a read of the inode");
     co_return bytes;
   }
-  CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, fence, load_bytes));
+  CO_RETURN_IF_ERROR(co_await ReadContent(session, file_id, {}, load_bytes));
   co_return bytes;
 }
 
@@ -101,16 +106,49 @@ PageLeases::RecallDelay PageLeases::Attempt::TryDelayRecall(ContentVersion versi
           }};
 }
 
-Task<PageLeases::LeasePointer> PageLeases::JoinLease(FileId file_id) {
-  for (auto found = leases_.find(file_id); found != leases_.end(); found = leases_.find(file_id)) {
-    const LeasePointer lease = found->second;
-    EndLeaseIfMoved(*lease);
-    if (!lease->is_ending || (lease->delay_count > 0 && !lease->is_invalidating)) co_return lease;
-    co_await lease->changed.Wait();
+Task<Result<>> PageLeases::Attempt::WaitWithoutDelayingRecall(Task<Result<>> wait) const {
+  --lease_->read_count;
+  lease_->changed.NotifyAll();
+  const absl::Cleanup resume_read = [this] { ++lease_->read_count; };
+  co_return co_await wait;
+}
+
+void PageLeases::MarkEnding(Lease& lease) {
+  if (!std::exchange(lease.is_ending, true)) read_order_.erase(lease.read_position);
+  lease.changed.NotifyAll();
+}
+
+Task<bool> PageLeases::WaitUntilJoinable(FileId file_id, TimePoint deadline) {
+  while (true) {
+    const auto found = leases_.find(file_id);
+    const LeasePointer lease = found != leases_.end() ? found->second : nullptr;
+    if (lease == nullptr) {
+      // The margin is for the leases that are ending.
+      if (leases_.size() <= max_lease_count_ + max_lease_count_ / 8) co_return true;
+    } else {
+      EndLeaseIfMoved(*lease);
+      if (!lease->is_ending || (lease->delay_count > 0 && !lease->is_invalidating)) co_return true;
+      if (!std::exchange(lease->is_awaited, true)) lease->changed.NotifyAll();
+    }
+    if (scheduler_.GetTime() >= deadline) co_return false;
+    co_await (lease != nullptr ? lease->changed : lease_erased_).Wait(deadline);
+  }
+}
+
+PageLeases::LeasePointer PageLeases::JoinLease(FileId file_id) {
+  if (const auto found = leases_.find(file_id); found != leases_.end()) {
+    if (!found->second->is_ending)
+      read_order_.splice(read_order_.end(), read_order_, found->second->read_position);
+    return found->second;
+  }
+  if (read_order_.size() >= max_lease_count_) {
+    CountBranch("page lease ended by the limit");
+    EndLease(read_order_.front());
   }
   ReplicaSet& set = GetSet(file_id);
   const LeasePointer lease(new Lease{file_id, set, Signal(scheduler_)});
   leases_[file_id] = lease;
+  lease->read_position = read_order_.insert(read_order_.end(), file_id);
   const size_t set_index = set.GetIndex();
   const bool is_renewing = file_ids_by_set_.contains(set_index);
   file_ids_by_set_[set_index].insert(file_id);
@@ -119,18 +157,22 @@ Task<PageLeases::LeasePointer> PageLeases::JoinLease(FileId file_id) {
   tasks_.Spawn(RunLease(lease));
   if (!is_renewing) tasks_.Spawn(RenewLeasesOfSet(set_index));
   scheduler_.SetTraceId(trace_id);
-  co_return lease;
+  return lease;
 }
 
-Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index, BlobParts& known_parts,
-                                       PageReader read_pages) {
-  const LeasePointer lease = co_await JoinLease(file_id);
+Task<Result<bool>> PageLeases::TryRead(FileId file_id, ReadState& state, PageReader read_pages) {
+  const absl::Cleanup release_turn = [&] { state.turn.reset(); };
+  // The invalidation may wait for an own change, and so for the turn.
+  const TimePoint deadline = state.turn != nullptr ? scheduler_.GetTime() + timing_.hedge_delay : kNoDeadline;
+  if (!co_await WaitUntilJoinable(file_id, deadline)) co_return false;
+  const LeasePointer lease = JoinLease(file_id);
+  const int attempt_index = state.attempt_count++;
   ++lease->read_count;
   const absl::Cleanup finish_read = [&] {
     --lease->read_count;
     lease->changed.NotifyAll();
   };
-  const Duration read_delay = timing_.hedge_delay * (1 << std::min(attempt_index, kMaxReadDelayExponent));
+  const Duration read_delay = timing_.hedge_delay * (1 << std::min(state.read_count, kMaxReadDelayExponent));
   lease->read_deadline = std::max(lease->read_deadline, scheduler_.GetTime() + read_delay);
   const auto has_grants = [&] { return scheduler_.GetTime() < GetEndTime(*lease, kMaxContentVersion); };
   while (lease->is_requesting && !has_grants()) co_await lease->changed.Wait();
@@ -138,7 +180,7 @@ Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index, BlobPa
   if (!lease->is_requesting && !lease->is_invalidating && (!has_grants() || attempt_index > 0))
     co_await RequestGrants(std::vector(1, lease), attempt_index > 1 ? kReplicaCount : kQuorumSize);
   if (!has_grants() || lease->is_invalidating) co_return false;
-  const Attempt attempt(*this, lease, attempt_index > 0 ? &known_parts : nullptr);
+  const Attempt attempt(*this, lease, state.read_count++ > 0 ? &state.known_parts : nullptr, state.turn);
   CO_ASSIGN_OR_RETURN(const ContentVersion version, co_await read_pages(attempt));
   if (lease->is_invalidating && IsEnabled(SafetyRule::kPageReadChecksRecall)) co_return false;
   const ContentVersion page_version = lease->page_version.value_or(version);
@@ -148,14 +190,16 @@ Task<Result<bool>> PageLeases::TryRead(FileId file_id, int attempt_index, BlobPa
   co_return true;
 }
 
-Task<Result<>> PageLeases::ReadUnderLease(FileId file_id, PageReader read_pages) {
+Task<Result<>> PageLeases::ReadUnderLease(FileId file_id, PageReader read_pages, TurnWaiter wait_for_turn) {
   Retry retry(session_.cluster);
-  int attempt_index = 0;
-  BlobParts known_parts;
+  ReadState state;
   do {
     CO_RETURN_IF_ERROR(co_await session_.cluster.WaitForQuorum(MakeInodeKey(file_id)));
-    CO_ASSIGN_OR_RETURN(const bool is_leased,
-                        co_await TryRead(file_id, attempt_index++, known_parts, read_pages));
+    if (wait_for_turn) {
+      co_await WaitUntilJoinable(file_id, kNoDeadline);
+      CO_ASSIGN_OR_RETURN(state.turn, co_await wait_for_turn());
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_leased, co_await TryRead(file_id, state, read_pages));
     if (is_leased) co_return {};
     CountBranch("page read repeated for a new lease");
   } while (co_await retry.BackOff());
@@ -176,7 +220,11 @@ void PageLeases::AddGrant(Lease& lease, size_t replica_index, const PageLeaseGra
 }
 
 Task<> PageLeases::RequestGrants(std::vector<LeasePointer> leases, size_t min_grant_count) {
-  PageLeaseRequest request{.client_id = session_.proposer.GetId()};
+  const bool is_invalidating = leases.front()->is_invalidating;
+  PageLeaseRequest request{.client_id = session_.proposer.GetId(),
+                           .extension = {.is_invalidating = is_invalidating,
+                                         .drop_nanoseconds = cache_.EstimateDropDuration().count()}};
+  const auto needs_grants = [&](const Lease& lease) { return !lease.is_ending || is_invalidating; };
   for (const LeasePointer& lease : leases) {
     request.keys.push_back(MakeInodeKey(lease->file_id));
     lease->is_requesting = true;
@@ -192,10 +240,11 @@ Task<> PageLeases::RequestGrants(std::vector<LeasePointer> leases, size_t min_gr
   Call call(set, std::move(request));
   // A client keeps its two replicas, so that their leases have no gap.
   const GatherPlan plan{.order = set.OrderReplicas(session_.proposer.GetId()),
-                        .initial_count = min_grant_count};
+                        .initial_count = min_grant_count,
+                        .limits_wait_for_third = is_invalidating};
   co_await call.Gather(plan, [&] {
     for (size_t index = 0; index < leases.size(); ++index) {
-      if (CountGrants(call, index) < kQuorumSize && !leases[index]->is_ending) return false;
+      if (CountGrants(call, index) < kQuorumSize && needs_grants(*leases[index])) return false;
     }
     return call.CountStatus(Status::kOk) >= kQuorumSize;
   });
@@ -203,14 +252,14 @@ Task<> PageLeases::RequestGrants(std::vector<LeasePointer> leases, size_t min_gr
     Lease& lease = *leases[index];
     // An own change whose outcome was unknown has taken effect, so the cache has not followed it.
     if (std::exchange(lease.reported_version, {}) > lease.page_version.value_or(kMaxContentVersion))
-      lease.is_ending = true;
+      MarkEnding(lease);
     for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
       const auto& reply = call.replies[replica_index];
       if (reply && index < reply->size() && (*reply)[index].nanoseconds > 0)
         AddGrant(lease, replica_index, (*reply)[index], start_time);
     }
-    if (lease.page_version && !lease.is_ending && !SetCacheDeadline(lease, *lease.page_version))
-      lease.is_ending = true;
+    if (lease.page_version && needs_grants(lease) && !SetCacheDeadline(lease, *lease.page_version))
+      MarkEnding(lease);
     EndLeaseIfMoved(lease);
   }
 }
@@ -218,8 +267,7 @@ Task<> PageLeases::RequestGrants(std::vector<LeasePointer> leases, size_t min_gr
 void PageLeases::EndLeaseIfMoved(Lease& lease) {
   if (lease.is_ending || &lease.set == &GetSet(lease.file_id)) return;
   CountBranch("page lease ended by a move");
-  lease.is_ending = true;
-  lease.changed.NotifyAll();
+  MarkEnding(lease);
 }
 
 Task<> PageLeases::RenewLeasesOfSet(size_t set_index) {
@@ -255,13 +303,45 @@ Task<> PageLeases::RenewLeasesOfSet(size_t set_index) {
   file_ids_by_set_.erase(set_index);
 }
 
+Task<> PageLeases::ExtendLease(LeasePointer lease) {
+  const Duration interval = timing_.GetPageRenewalInterval();
+  // Most invalidations end before the first check. No program can use the pages of a closed file.
+  for (co_await scheduler_.Sleep(interval / 32);; co_await scheduler_.Sleep(interval / 8)) {
+    if (!lease->is_requesting && cache_.IsOpen(lease->file_id) &&
+        lease->GetExpiry(*lease->page_version) < scheduler_.GetTime() + timing_.lease_duration - interval)
+      co_await RequestGrants(std::vector(1, lease), kReplicaCount);
+  }
+}
+
+void PageLeases::StartInvalidation(Lease& lease) {
+  if (std::exchange(lease.has_started_invalidation, true)) return;
+  ++invalidation_count_;
+  lease.changed.NotifyAll();
+}
+
+Task<bool> PageLeases::InvalidatePages(LeasePointer lease) {
+  if (invalidation_count_ >= kMaxInvalidationCount && !lease->is_awaited) {
+    queued_invalidations_.push_back(lease);
+    while (!lease->has_started_invalidation && !lease->is_awaited) co_await lease->changed.Wait();
+  }
+  StartInvalidation(*lease);
+  CountBranch("leased pages invalidated");
+  TaskScope extension;
+  if (IsEnabled(SafetyRule::kInvalidationExtendsPageLease)) extension.Spawn(ExtendLease(lease));
+  const bool is_invalidated = co_await cache_.Invalidate(lease->file_id);
+  for (--invalidation_count_; invalidation_count_ < kMaxInvalidationCount && !queued_invalidations_.empty();
+       queued_invalidations_.pop_front())
+    StartInvalidation(*queued_invalidations_.front());
+  co_return is_invalidated;
+}
+
 Task<> PageLeases::RunLease(LeasePointer lease) {
   const auto get_end_time = [&] {
     return lease->page_version ? GetEndTime(*lease, *lease->page_version) : kNoDeadline;
   };
   while (!lease->is_ending && scheduler_.GetTime() < get_end_time())
     co_await lease->changed.Wait(get_end_time());
-  lease->is_ending = true;
+  MarkEnding(*lease);
   // Without these delays, a continuous writer would starve the readers.
   const auto get_start_time = [&] {
     const TimePoint read_deadline = lease->read_count > 0 ? lease->read_deadline : TimePoint::min();
@@ -271,16 +351,16 @@ Task<> PageLeases::RunLease(LeasePointer lease) {
   while (scheduler_.GetTime() < get_start_time()) co_await lease->changed.Wait(get_start_time());
   lease->is_invalidating = true;
   bool is_invalidated = true;
-  if (lease->page_version) {
-    CountBranch("leased pages invalidated");
-    is_invalidated =
-        co_await cache_.Invalidate(lease->file_id, scheduler_.GetTime() + timing_.lease_duration);
-  }
+  if (lease->page_version) is_invalidated = co_await InvalidatePages(lease);
+  // The release of the file's next lease would also end this one, whose deadline has to drop the pages.
+  if (!is_invalidated)
+    co_await scheduler_.SleepUntil(std::max(lease->GetExpiry(*lease->page_version), scheduler_.GetTime()));
   const ReleasePageLeaseRequest release{MakeInodeKey(lease->file_id)};
   for (size_t index = 0; index < kReplicaCount && is_invalidated; ++index) {
     if (lease->release_mask[index]) lease->set.GetChannel(index).SendOneWay(release);
   }
   leases_.erase(lease->file_id);
+  lease_erased_.NotifyAll();
   lease->changed.NotifyAll();
 }
 
@@ -290,6 +370,7 @@ void PageLeases::HandleRecall(const Key& key, size_t replica_index) {
     session_.cluster.GetSetOfKey(key).GetChannel(replica_index).SendOneWay(ReleasePageLeaseRequest{key});
   if (found == leases_.end()) return;
   found->second->release_mask.set(replica_index);
+  found->second->is_awaited = true;
   EndLease(found->first);
 }
 
@@ -304,9 +385,7 @@ void PageLeases::RecordOwnChange(FileId file_id, ContentVersion old_version, Con
 
 void PageLeases::EndLease(FileId file_id) {
   const auto found = leases_.find(file_id);
-  if (found == leases_.end()) return;
-  found->second->is_ending = true;
-  found->second->changed.NotifyAll();
+  if (found != leases_.end()) MarkEnding(*found->second);
 }
 
 }  // namespace mendfs

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/codec.h"
 #include "base/test_hooks.h"
 #include "client/data/pages.h"
 #include "register/blob_fetch.h"
@@ -48,7 +49,37 @@ Buffer FindPart(const BlobParts& parts, const BlobRange& range) {
   return has_range ? bytes.Slice(offset, range.length) : Buffer();
 }
 
+// Identifies the bytes of `range` by the pages and edits that overlap it, whose blobs are immutable.
+std::string EncodeSources(const ExtentMap& map, ByteRange range) {
+  std::vector<Page> pages;
+  if (!map.pages.empty())
+    pages.assign(map.pages.begin() + map.FindPage(range.begin),
+                 map.pages.begin() + map.FindPage(range.end - 1) + 1);
+  std::vector<Extent> edits;
+  for (Extent edit : map.edits) {
+    if (!edit.range.Overlaps(range)) continue;
+    // An append extends the last edit and its blob.
+    edit.range.end = std::min(edit.range.end, range.end);
+    if (edit.blob) edit.blob = edit.blob->GetIdentity();
+    edits.push_back(edit);
+  }
+  return Encode(pages) + Encode(edits);
+}
+
 }  // namespace
+
+ReadCache::Chunk::Chunk(Scheduler& scheduler, FileId file_id, const Snapshot& snapshot, ByteRange range)
+    : file_id(file_id),
+      version(snapshot.version),
+      range(range),
+      sources(EncodeSources(snapshot.value.FindInode()->extent_map, range)),
+      loaded(scheduler) {}
+
+bool ReadCache::Chunk::TryAdoptVersion(const Snapshot& snapshot) {
+  if (sources != EncodeSources(snapshot.value.FindInode()->extent_map, range)) return false;
+  version = snapshot.version;
+  return true;
+}
 
 Task<Result<Buffer>> FetchRange(Session& session, FileId file_id, const Snapshot& snapshot, ByteRange range,
                                 BlobParts* known_parts) {
@@ -138,9 +169,10 @@ ReadCache::ChunkPointer ReadCache::FindOrLoadChunk(FileId file_id, const Snapsho
   while (next != chunks_.end() && next->first.first == file_id && next->second->range.begin < range.end) {
     const ChunkPointer chunk = next++->second;
     // Even without the rule, CoverRange cannot advance past an old chunk that ends within a block.
-    const bool has_partial_block = chunk->range.end % limits.block_bytes != 0;
-    if (chunk->version != snapshot->version &&
-        (IsEnabled(SafetyRule::kCacheChecksVersion) || has_partial_block)) {
+    const bool is_cut =
+        chunk->range.end % limits.block_bytes != 0 && chunk->range.end != snapshot->value.FindInode()->size;
+    if (is_cut || (chunk->version != snapshot->version && IsEnabled(SafetyRule::kCacheChecksVersion) &&
+                   !chunk->TryAdoptVersion(*snapshot))) {
       EraseChunk(*chunk);
     } else if (chunk->range.begin > range.begin) {
       range.end = chunk->range.begin;
@@ -151,7 +183,7 @@ ReadCache::ChunkPointer ReadCache::FindOrLoadChunk(FileId file_id, const Snapsho
       return chunk;
     }
   }
-  auto chunk = std::make_shared<Chunk>(session_.scheduler, file_id, snapshot->version, range);
+  auto chunk = std::make_shared<Chunk>(session_.scheduler, file_id, *snapshot, range);
   chunks_.emplace(std::pair(file_id, range.end), chunk);
   use_order_.push_back(*chunk);
   cached_bytes_ += GetCost(*chunk);

@@ -1,5 +1,6 @@
-// Recently read file bytes, and readahead. Bytes are cached under the version of their inode, which the
-// caller has just read, so the cache needs no invalidation and has no effect on consistency.
+// Recently read file bytes, and readahead. Bytes are cached under the ids of their blobs, which are compared
+// with the inode that the caller has just read. So the cache needs no invalidation and has no effect on
+// consistency.
 #pragma once
 
 #include <map>
@@ -43,12 +44,15 @@ class ReadCache {
 
  private:
   struct Chunk : AutoUnlinkHook {
-    Chunk(Scheduler& scheduler, FileId file_id, Version version, ByteRange range)
-        : file_id(file_id), version(version), range(range), loaded(scheduler) {}
+    Chunk(Scheduler& scheduler, FileId file_id, const Snapshot& snapshot, ByteRange range);
+
+    // Returns true, and takes the version of `snapshot`, if that has the same bytes in `range`.
+    bool TryAdoptVersion(const Snapshot& snapshot);
 
     const FileId file_id;
-    const Version version;
+    Version version;
     const ByteRange range;
+    const std::string sources;            // See EncodeSources.
     std::optional<Result<Buffer>> bytes;  // Empty while loading.
     Signal loaded;
     TimePoint use_time;

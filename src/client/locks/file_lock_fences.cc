@@ -10,10 +10,28 @@ bool FileLocks::Holder::IsFcntlHolderOf(const OwnerFilter& is_selected) const {
          is_selected(*owner_id, own_entry.front().process_id);
 }
 
+std::vector<LockedDescription> FileLocks::ListLostDescriptions() const {
+  std::vector<LockedDescription> descriptions;
+  for (const auto& [file_id, holders] : holders_by_file_) {
+    for (const HolderPointer& holder : holders) {
+      if (holder->state != LockGrant::State::kLost) continue;
+      for (const uint64_t id : holder->description_ids) descriptions.push_back({file_id, holder->family, id});
+    }
+  }
+  return descriptions;
+}
+
 LockFence FileLocks::MakeFileFence(FileId file_id) const {
+  return MakeFileFence(file_id, [](uint64_t /*description_id*/) { return false; });
+}
+
+LockFence FileLocks::MakeFileFence(FileId file_id, absl::FunctionRef<bool(uint64_t)> is_exempt) const {
   LockFence fence;
   for (const HolderPointer& holder : GetHolders(file_id)) {
-    if (holder->state != LockGrant::State::kRequested) fence.grants.push_back(holder);
+    const std::set<uint64_t>& ids = holder->description_ids;
+    if (holder->state != LockGrant::State::kRequested &&
+        (ids.empty() || !std::ranges::all_of(ids, is_exempt)))
+      fence.grants.push_back(holder);
   }
   return fence;
 }

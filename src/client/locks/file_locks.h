@@ -27,6 +27,12 @@ namespace mendfs {
 class DeadlockSearch;
 class Session;
 
+struct LockedDescription {
+  FileId file_id = 0;
+  LockFamily family = LockFamily::kFcntl;
+  uint64_t description_id = 0;
+};
+
 // Nothing here costs a round for a file on which the session holds no lock, except taking or testing one.
 class FileLocks {
  public:
@@ -50,10 +56,14 @@ class FileLocks {
 
   // The locks that this session holds on the file, as far as it knows.
   LockHolders ListOwnHolders(FileId file_id) const;
+  // Those through which the lost holders have locked.
+  std::vector<LockedDescription> ListLostDescriptions() const;
   // Covers the locks of the caller's owner and those taken through its description.
   LockFence MakeFence(const LockCaller& caller) const;
   // Covers every held or lost lock of this session on the file.
   LockFence MakeFileFence(FileId file_id) const;
+  // The same without the locks whose descriptions are all exempt.
+  LockFence MakeFileFence(FileId file_id, absl::FunctionRef<bool(uint64_t description_id)> is_exempt) const;
   // Covers the fcntl locks of the selected owners.
   LockFence MakeOwnerFence(FileId file_id, const OwnerFilter& is_selected) const;
   // On other files than `excluded_file_id`: the owners' exclusive fcntl locks, and the mapping locks beside

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "client/locks/guarded_change.h"
+#include "fuse/caller/thread_credentials.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -25,7 +26,7 @@ FileLocks::OwnerFilter MakeThreadFilter(pid_t thread_id) {
   return [thread_id, matches = absl::flat_hash_map<uint32_t, bool>()](uint64_t /*owner_id*/,
                                                                       uint32_t process_id) mutable {
     const auto [match, is_new] = matches.try_emplace(process_id);
-    if (is_new) match->second = tgkill(static_cast<pid_t>(process_id), thread_id, 0) == 0 || errno == EPERM;
+    if (is_new) match->second = IsThreadOfProcess(thread_id, static_cast<pid_t>(process_id));
     return match->second;
   };
 }
@@ -55,24 +56,25 @@ bool NeedsConfirmation(const Adapter& adapter, const LockGuard& guard) {
   return !adapter.session.reader.UsesLeases() || !IsRecentlyRenewed(adapter, guard);
 }
 
-// The threads that have opened the file at another version than `excluded_version`.
-absl::flat_hash_set<pid_t> ListOpeners(const Adapter& adapter, FileId file_id,
+// The processes that have opened the node at another version than `excluded_version`.
+absl::flat_hash_set<pid_t> ListOpeners(const Adapter& adapter, NodeId node_id,
                                        std::optional<ContentVersion> excluded_version = {}) {
-  absl::flat_hash_set<pid_t> thread_ids;
+  absl::flat_hash_set<pid_t> process_ids;
   for (const auto& [handle, file] : adapter.open_files.GetStates()) {
-    if (file.file_id == file_id && file.opened_version != excluded_version)
-      thread_ids.insert(file.opener_thread_id);
+    if (file.node_id == node_id && file.opened_version != excluded_version)
+      process_ids.insert(file.opener_process_id);
   }
-  return thread_ids;
+  return process_ids;
 }
 
-// Selects the owners that may use a handle of one of the threads. That of an exited thread may be anywhere.
-FileLocks::OwnerFilter MakeOpenerFilter(const absl::flat_hash_set<pid_t>& thread_ids) {
+// Selects the owners that may use a handle of one of the processes. That of an exited process may be
+// anywhere.
+FileLocks::OwnerFilter MakeOpenerFilter(const absl::flat_hash_set<pid_t>& process_ids) {
   std::vector<FileLocks::OwnerFilter> filters;
-  for (const pid_t thread_id : thread_ids) {
-    if (thread_id != LeaseExport::kUnknownThreadId && kill(thread_id, 0) != 0 && errno == ESRCH)
+  for (const pid_t opener_id : process_ids) {
+    if (opener_id != LeaseExport::kUnknownThreadId && kill(opener_id, 0) != 0 && errno == ESRCH)
       return SelectAnyOwner;
-    filters.push_back(MakeThreadFilter(thread_id));
+    filters.push_back(MakeThreadFilter(opener_id));
   }
   return [filters = std::move(filters)](uint64_t owner_id, uint32_t process_id) {
     return std::ranges::any_of(filters, [&](const auto& filter) { return filter(owner_id, process_id); });
@@ -128,13 +130,13 @@ Task<Result<>> CheckGuardsOfPages(const Request& request, NodeId node_id, Conten
   const std::vector<LockGuard> all_guards =
       locks.ListGuards(file_id, SelectAnyOwner, /*includes_shared=*/true);
   if (std::ranges::any_of(all_guards, std::bind_front(NeedsConfirmation, std::cref(adapter)))) {
-    const absl::flat_hash_set<pid_t> thread_ids = ListOpeners(adapter, file_id, version);
+    const absl::flat_hash_set<pid_t> process_ids = ListOpeners(adapter, node_id, version);
     std::vector<LockGuard> guards =
-        locks.ListGuards(file_id, MakeOpenerFilter(thread_ids), /*includes_shared=*/true);
+        locks.ListGuards(file_id, MakeOpenerFilter(process_ids), /*includes_shared=*/true);
     // A child that has inherited the descriptors of both files uses the shared memory with locks of its own.
     absl::flat_hash_set<FileId> opened_file_ids;
     for (const auto& [handle, file] : adapter.open_files.GetStates()) {
-      if (thread_ids.contains(file.opener_thread_id)) opened_file_ids.insert(file.file_id);
+      if (process_ids.contains(file.opener_process_id)) opened_file_ids.insert(file.file_id);
     }
     std::ranges::copy_if(all_guards, std::back_inserter(guards), [&](const LockGuard& guard) {
       return guard.is_mapping && opened_file_ids.contains(guard.file_id);
@@ -157,7 +159,7 @@ Result<> CheckNoLocalSuccessor(Adapter& adapter, NodeId node_id) {
     return {};
   const FileId file_id = adapter.nodes.GetFileId(node_id);
   for (const LockGuard& guard :
-       locks.ListGuards(0, MakeOpenerFilter(ListOpeners(adapter, file_id)), /*includes_shared=*/true)) {
+       locks.ListGuards(0, MakeOpenerFilter(ListOpeners(adapter, node_id)), /*includes_shared=*/true)) {
     if (!has_successor(guard)) continue;
     return MakeError(EIO,
                      "a process that has file {} open has lost its lock on file {}, and would see the mapped "

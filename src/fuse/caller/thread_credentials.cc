@@ -66,6 +66,19 @@ bool IsProcOfOwnNamespace() {
   return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
 }
 
+bool IsThreadOfProcess(pid_t thread_id, pid_t process_id) {
+  return tgkill(process_id, thread_id, 0) == 0 || errno == EPERM;
+}
+
+std::optional<pid_t> ReadProcessId(pid_t thread_id) {
+  if (!IsProcOfOwnNamespace()) return std::nullopt;
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  for (std::string name, line; status >> name && std::getline(status, line);) {
+    if (name == "Tgid:") return std::stoi(line);
+  }
+  return std::nullopt;
+}
+
 std::optional<ThreadCredentials> ThreadCredentials::Read(pid_t thread_id, uint32_t user_id,
                                                          uint32_t group_id) {
   if (thread_id == 0 || !IsProcOfOwnNamespace()) return std::nullopt;

@@ -32,6 +32,10 @@ class ThreadCredentials {
 // In the /proc of another PID namespace, a request's thread id names some other thread.
 bool IsProcOfOwnNamespace();
 
+bool IsThreadOfProcess(pid_t thread_id, pid_t process_id);
+// Empty if the mount cannot see the thread.
+std::optional<pid_t> ReadProcessId(pid_t thread_id);
+
 // True if the thread has a fatal signal pending, or is exiting. False if the mount cannot see it.
 bool IsThreadDying(pid_t thread_id);
 // Returns an upper bound of the time since the thread's start. Can block.

@@ -85,6 +85,8 @@ class ThreadHistory {
   TimePoint refused_call_deadline = TimePoint::min();
   OpenProbe open_probe;
   NodeId moved_ancestor_id = 0;  // See CheckRenameCycle.
+  NodeId refused_node_id = 0;    // See CheckNodeIsAttached.
+  pid_t process_id = 0;          // See Request::GetProcessId.
 
  private:
   LookupRecord latest_lookup_;

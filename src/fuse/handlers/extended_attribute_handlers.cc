@@ -33,10 +33,12 @@ Result<> ReplyBytes(const Request& request, std::string_view bytes, size_t capac
 }
 
 std::string FormatOptions(const Adapter& adapter) {
-  return fmt::format("outage_timeout={},{}{}{}{}{}", adapter.session.cluster.timing.outage_timeout / 1s,
+  return fmt::format("outage_timeout={},{}{}{}{}{}{}", adapter.session.cluster.timing.outage_timeout / 1s,
                      adapter.session.reader.UsesLeases() ? "never_paused" : "no_leases",
                      adapter.buffers_writes ? ",buffered_writes" : "",
-                     adapter.caches_reads ? ",cached_reads" : "", adapter.squashes_root ? ",root_squash" : "",
+                     adapter.caches_reads ? ",cached_reads" : "",
+                     adapter.leases.scope == LeaseExport::Scope::kEverything ? ",cached_paths" : "",
+                     adapter.squashes_root ? ",root_squash" : "",
                      adapter.subdirectory.empty() ? "" : ",subdirectory=" + adapter.subdirectory);
 }
 

@@ -16,6 +16,7 @@
 #include "fuse/conversions.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/page_cache/cached_reads.h"
+#include "fuse/page_cache/isolated_nodes.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/request.h"
@@ -107,7 +108,8 @@ fuse_file_info AddOpenFile(const Request& request, NodeId node_id, const fuse_fi
                            ExecutableUse executable_use, ContentVersion version = {}) {
   const FileId file_id = request.GetFileId(node_id);
   OpenFile file{.file_id = file_id,
-                .opener_thread_id = static_cast<pid_t>(request.GetThreadId()),
+                .node_id = node_id,
+                .opener_process_id = request.GetProcessId(),
                 .opened_version = version,
                 .keep_open = request.session.KeepOpen(file_id),
                 .executable_use = std::move(executable_use)};
@@ -173,11 +175,14 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
     CO_RETURN_IF_ERROR(co_await OutdatePinnedNodes(request.adapter, request.GetFileId(node_id)));
     if (was_pinned) co_return MakeError(ESTALE);
   }
-  if (node.IsDetached()) co_return MakeError(ESTALE);  // The kernel looks the name up again.
+  CO_RETURN_IF_ERROR(CheckNodeIsAttached(request, node_id));
   CO_RETURN_IF_ERROR(CheckNoOtherOpenNode(request, node_id));
+  request.GetNode(node_id).is_isolated = false;
   CO_ASSIGN_OR_RETURN(const bool is_cached, TryAddCachedHandle(request, node_id, *info, snapshot));
   fuse_file_info reply =
       AddOpenFile(request, node_id, *info, std::move(executable_use), GetContentVersion(*inode));
+  if (HasFlag(*info, O_ACCMODE))
+    co_await DropPagesOfIsolatedNodes(request.adapter, request.GetFileId(node_id));
   reply.keep_cache = node.has_unleased_pages ? 0 : 1;
   reply.direct_io = is_cached ? 0 : 1;
   if (fuse_reply_open(request.handle, &reply) != 0) RemoveOpenFile(request.adapter, node_id, reply.fh);
@@ -223,6 +228,7 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
   const fuse_file_info reply = AddOpenFile(request, node_id, *info, std::move(executable_use));
   request.GetNode(node_id).created_parent_id = parent;
   RecordFileName(request.GetNode(node_id), location.name);
+  co_await DropPagesOfIsolatedNodes(request.adapter, attributes->file_id);
   if (fuse_reply_create(request.handle, &entry, &reply) != 0) {
     RemoveOpenFile(request.adapter, node_id, reply.fh);
     request.adapter.nodes.DropReferences(node_id, 1);

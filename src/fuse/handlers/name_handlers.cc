@@ -95,7 +95,7 @@ Task<Result<>> UpdateAndReplyEntry(Request& request, NodeId node_id) {
 }
 
 // To resolve a file handle, the kernel looks up "." in a node that it has forgotten, and ".." in a directory.
-Task<Result<>> HandleDotLookup(Request& request, fuse_ino_t node_id, std::string name) {
+Task<Result<>> LookUpDotName(Request& request, fuse_ino_t node_id, std::string name) {
   NodeTable& nodes = request.adapter.nodes;
   FileId file_id = request.GetFileId(node_id);
   if (name == "..") {
@@ -116,6 +116,15 @@ Task<Result<>> HandleDotLookup(Request& request, fuse_ino_t node_id, std::string
   const NodeId found_id = nodes.AddReference(file_id);
   if (NeedsUpdateBeforeReply(request, found_id)) co_return co_await UpdateAndReplyEntry(request, found_id);
   ReplyEntry(request, found_id, *attributes);
+  co_return {};
+}
+
+// The kernel turns every error but ENOMEM into ESTALE, which tells an NFS client that the file is deleted.
+Task<Result<>> HandleDotLookup(Request& request, fuse_ino_t node_id, std::string name) {
+  const Result<> result = co_await LookUpDotName(request, node_id, std::move(name));
+  if (result || HasErrorCode(result, ESTALE) || HasErrorCode(result, ENOENT)) co_return result;
+  request.LogError(result.error());
+  fuse_reply_err(request.handle, ENOMEM);
   co_return {};
 }
 

@@ -10,6 +10,7 @@
 
 #include "client/data/pages.h"
 #include "client/inodes.h"
+#include "fuse/page_cache/isolated_nodes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/page_hashes.h"
 
@@ -21,13 +22,18 @@ constexpr Duration kUncachedDuration = 10s;
 // The reader of an outdated node has this long to take the pages, or else asks again.
 constexpr Duration kOutdatedPageLifetime = 2ms;
 constexpr int kRetentionRoundCount = 4;  // As in BlobAuditor::RetainGarbage.
-constexpr std::array<int64_t, 5> kReadCallNumbers = {SYS_read, SYS_pread64, SYS_readv, SYS_preadv,
-                                                     SYS_preadv2};
+constexpr std::array<int64_t, 6> kReadCallNumbers = {SYS_read,   SYS_pread64, SYS_readv,
+                                                     SYS_preadv, SYS_preadv2, SYS_io_submit};
 
 void MarkFileUncached(Adapter& adapter, FileId file_id) {
   const TimePoint now = adapter.scheduler.GetTime();
   adapter.uncached_files.Evict(now, kUncachedDuration, SIZE_MAX, kEvictionsPerUse);
   adapter.uncached_files.Touch(MakeInodeKey(file_id), now) = now + kUncachedDuration;
+}
+
+bool IsFileUncached(Adapter& adapter, FileId file_id) {
+  const TimePoint* end_time = adapter.uncached_files.Find(MakeInodeKey(file_id));
+  return end_time != nullptr && adapter.scheduler.GetTime() < *end_time;
 }
 
 void DetachNode(Adapter& adapter, NodeId node_id) {
@@ -65,8 +71,7 @@ bool WantsCachedHandle(const Request& request, NodeId node_id, const fuse_file_i
   if (!request.adapter.caches_reads || HasFlag(info, O_ACCMODE | O_DIRECT) || inode.size == 0 ||
       request.GetThreadId() == LeaseExport::kUnknownThreadId)
     return false;
-  const TimePoint* end_time = request.adapter.uncached_files.Find(MakeInodeKey(request.GetFileId(node_id)));
-  return end_time == nullptr || request.adapter.scheduler.GetTime() >= *end_time;
+  return !IsFileUncached(request.adapter, request.GetFileId(node_id));
 }
 
 Task<> LeaseKeptPages(Adapter& adapter, NodeId node_id) {
@@ -74,7 +79,7 @@ Task<> LeaseKeptPages(Adapter& adapter, NodeId node_id) {
   std::optional<KernelPages::PendingRead> registration;
   const auto check_pages = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
     SnapshotPointer snapshot;
-    CO_RETURN_IF_ERROR(co_await attempt.ReadBytes({0, 0}, {}, snapshot));
+    CO_RETURN_IF_ERROR(co_await attempt.ReadBytes({0, 0}, snapshot));
     const Inode& inode = *snapshot->value.FindInode();
     if (node.is_updating || HasOutdatedPages(node, inode)) co_return MakeError(ECANCELED);
     registration.emplace(adapter.kernel_pages, node_id, ByteRange{inode.size, inode.size});
@@ -105,7 +110,25 @@ void UnpinNode(NodeState& node) {
     node.page_versions.emplace_back();
     node.has_mixed_pages = true;
   }
+  node.was_detached |= node.IsDetached();
+  node.is_isolated = false;
   node.pin.reset();
+}
+
+Result<> CheckNodeIsAttached(const Request& request, NodeId node_id) {
+  const NodeState& node = request.GetNode(node_id);
+  if (node.pin != nullptr && node.pin->is_detached) return MakeError(ESTALE);
+  const FileId file_id = request.GetFileId(node_id);
+  if (TryIsolateNode(request, node_id)) MarkFileUncached(request.adapter, file_id);
+  // An open whose lookup preceded the detachment would fail the repeated opens that have found the other
+  // node.
+  const bool is_superseded =
+      node.was_detached && node.handle_count == 0 && IsFileUncached(request.adapter, file_id);
+  // A bind mount and a link in /proc lead here again.
+  if ((node.is_isolated || is_superseded) &&
+      std::exchange(request.GetThreadHistory().refused_node_id, node_id) != node_id)
+    return MakeError(ESTALE);
+  return {};
 }
 
 bool ConfirmPinnedVersion(Adapter& adapter, NodeId node_id, const SnapshotPointer& snapshot) {

@@ -21,6 +21,8 @@ Result<bool> TryAddCachedHandle(const Request& request, NodeId node_id, const fu
                                 const SnapshotPointer& snapshot);
 // Follows the release of the node's last handle.
 void UnpinNode(NodeState& node);
+// For an open. Fails with ESTALE, after which the kernel looks the name up again, if that finds another node.
+Result<> CheckNodeIsAttached(const Request& request, NodeId node_id);
 
 // Returns false if the node is pinned to other bytes than those of `snapshot`, or has been outdated before.
 bool ConfirmPinnedVersion(Adapter& adapter, NodeId node_id, const SnapshotPointer& snapshot);

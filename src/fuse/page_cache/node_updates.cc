@@ -19,6 +19,7 @@ namespace mendfs::fuse {
 namespace {
 
 constexpr size_t kMaxVersionCount = 64;
+constexpr int kMaxLoweringAttemptCount = 4;
 constexpr Duration kPollInterval = 1ms;
 
 bool HasPages(const NodeState& node) { return !node.page_versions.empty() || node.page_read_count > 0; }
@@ -39,7 +40,8 @@ void AddPageVersion(NodeState& node, ContentVersion version) {
 
 // Drops the pages if they differ from an inode that is read while no page read and no own change is in
 // flight.
-Task<Result<InodePointer>> UpdatePages(Adapter& adapter, NodeId node_id, bool& has_notified) {
+Task<Result<InodePointer>> UpdatePages(Adapter& adapter, NodeId node_id, bool& has_notified,
+                                       const PageLeases::Attempt* attempt) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const FileId file_id = adapter.nodes.GetFileId(node_id);
   // This read may wait for a recall that waits for a page read, so it must not exclude those.
@@ -49,7 +51,7 @@ Task<Result<InodePointer>> UpdatePages(Adapter& adapter, NodeId node_id, bool& h
   if (!HasPages(node) || (has_only_reads && !HasOutdatedPages(node, *inode))) co_return inode;
   {
     PageAccess access(adapter, node_id, AccessMode::kUpdate);
-    CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
+    CO_RETURN_IF_ERROR(co_await access.WaitForTurn(attempt));
     CO_ASSIGN_OR_RETURN(inode, co_await ReadInodeAfterUnlinks(adapter.session, file_id));
     // The inode may have a merge of this mount that has not reported its version yet.
     const TimePoint deadline =
@@ -118,10 +120,12 @@ Task<Result<>> ReloadDiscardedFields(Request& request, NodeId node_id, Attribute
 }
 
 // Returns the inode once i_size may be raised to its size.
-Task<Result<InodePointer>> PrepareSizeUpdate(Adapter& adapter, NodeId node_id, bool& has_notified) {
+Task<Result<InodePointer>> PrepareSizeUpdate(Adapter& adapter, NodeId node_id, bool& has_notified,
+                                             const PageLeases::Attempt* attempt = nullptr) {
   NodeState& node = adapter.nodes.GetState(node_id);
   // Dirty pages are written back first, while i_size still ends them where their reader saw the file end.
-  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await UpdatePages(adapter, node_id, has_notified));
+  CO_ASSIGN_OR_RETURN(const InodePointer inode,
+                      co_await UpdatePages(adapter, node_id, has_notified, attempt));
   // A page read that finds a smaller size then keeps this update from raising i_size.
   node.size_limit = std::max(node.size_limit, inode->size);
   node.updated_sizes.max = std::max(node.updated_sizes.max, inode->size);
@@ -145,12 +149,19 @@ Task<Result<bool>> LowerSize(Request& request, NodeId node_id, InodePointer& ino
   // Without a lease the file could grow meanwhile, and a page fault would fail. See IsTruncatingPageBelow.
   std::optional<bool> is_lowered;
   const auto reload_under_lease = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
-    SnapshotPointer unused_snapshot;
-    CO_RETURN_IF_ERROR(
-        co_await attempt.ReadBytes({0, 0}, {}, unused_snapshot));  // For GetReloadedAttributes.
-    CO_ASSIGN_OR_RETURN(inode, co_await PrepareSizeUpdate(adapter, node_id, has_notified));
+    PageLeases::Turn turn;
+    for (int count = 0; count < kMaxLoweringAttemptCount; ++count) {
+      turn.reset();
+      CO_ASSIGN_OR_RETURN(inode, co_await PrepareSizeUpdate(adapter, node_id, has_notified, &attempt));
+      CO_ASSIGN_OR_RETURN(turn, co_await WaitForReadTurn(adapter, node_id, &attempt));
+      SnapshotPointer snapshot;  // GetReloadedAttributes uses it too.
+      CO_RETURN_IF_ERROR(co_await attempt.ReadBytes({0, 0}, snapshot));
+      if (snapshot->value.FindInode()->size == inode->size)
+        break;  // No own change has resized the file since.
+    }
     const PageLeases::RecallDelay recall_delay = attempt.TryDelayRecall(GetContentVersion(*inode));
     if (recall_delay == nullptr) co_return GetContentVersion(*inode);
+    KeepTurnForLowering(adapter, node_id, std::move(turn));
     CO_ASSIGN_OR_RETURN(is_lowered, co_await reload(recall_delay));
     co_return MakeError(ECANCELED);  // No page needs the lease.
   };
@@ -350,16 +361,14 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
   co_return attributes;
 }
 
-Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, LockFence fence,
-                               ContentVersion& version, const PageLeases::Attempt& attempt) {
+Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, ContentVersion& version,
+                               const PageLeases::Attempt& attempt) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const uint64_t offset = range.begin;
   const auto length = static_cast<uint32_t>(range.end - range.begin);
-  PageAccess access(adapter, node_id, AccessMode::kRead);
-  CO_RETURN_IF_ERROR(co_await access.WaitForTurn());
   ++node.page_read_count;
   SnapshotPointer snapshot;
-  const Result<Buffer> bytes = co_await attempt.ReadBytes(range, std::move(fence), snapshot);
+  const Result<Buffer> bytes = co_await attempt.ReadBytes(range, snapshot);
   --node.page_read_count;
   CO_RETURN_IF_ERROR(bytes);
   if (!ConfirmPinnedVersion(adapter, node_id, snapshot)) co_return MakeError(ESTALE);

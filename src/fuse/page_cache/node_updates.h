@@ -45,7 +45,8 @@ bool MayBeOutdated(const NodeState& node);
 Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use = ReplyUse::kNone);
 
 // Returns the reply to a READ that fills the page cache, and raises i_size to the size in `version`.
-Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, LockFence fence,
-                               ContentVersion& version, const PageLeases::Attempt& attempt);
+// REQUIRES: the caller has a turn from WaitForReadTurn.
+Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, ContentVersion& version,
+                               const PageLeases::Attempt& attempt);
 
 }  // namespace mendfs::fuse

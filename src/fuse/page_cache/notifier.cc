@@ -15,6 +15,7 @@
 namespace mendfs::fuse {
 
 Result<std::unique_ptr<Notifier>> Notifier::Start(const std::filesystem::path& mount_point) {
+  ASSIGN_OR_RETURN(std::unique_ptr<DeadlineTable> deadlines, DeadlineTable::Create());
   const int device = open("/dev/fuse", O_RDWR | O_CLOEXEC);
   if (device < 0) return MakeError(errno, "cannot open /dev/fuse");
   std::array<int, 2> sockets{};
@@ -22,9 +23,9 @@ Result<std::unique_ptr<Notifier>> Notifier::Start(const std::filesystem::path& m
     return MakeError(errno, "cannot create a socket pair");
   const pid_t child_id = fork();
   if (child_id < 0) return MakeError(errno, "cannot fork");
-  if (child_id == 0) RunNotifierProcess(sockets[1], device, absolute(mount_point));
+  if (child_id == 0) RunNotifierProcess(sockets[1], device, *deadlines, absolute(mount_point));
   close(sockets[1]);
-  return std::unique_ptr<Notifier>(new Notifier(child_id, sockets[0], device));
+  return std::unique_ptr<Notifier>(new Notifier(child_id, sockets[0], device, std::move(deadlines)));
 }
 
 Notifier::~Notifier() {

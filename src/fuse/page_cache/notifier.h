@@ -41,6 +41,7 @@ class Notifier {
   Task<Result<>> Send(Notification notification, std::string path = {});
   // Sends a notification that has no result. Returns false if the socket is full.
   bool TryPost(const Notification& notification) const;
+  DeadlineTable& GetDeadlines() const { return *deadlines_; }
   // True for a thread of the child, whose requests must not wait for a notification.
   bool HasThread(pid_t thread_id) const;
 
@@ -50,7 +51,8 @@ class Notifier {
     int error_code = 0;
   };
 
-  Notifier(pid_t child_id, int socket, int device) : child_id_(child_id), socket_(socket), device_(device) {}
+  Notifier(pid_t child_id, int socket, int device, std::unique_ptr<DeadlineTable> deadlines)
+      : child_id_(child_id), socket_(socket), device_(device), deadlines_(std::move(deadlines)) {}
 
   // Returns false if the child has exited.
   bool ReceiveCompletions();
@@ -59,6 +61,7 @@ class Notifier {
   pid_t child_id_;
   int socket_;
   int device_;  // The child's. This process closes it once it is attached.
+  std::unique_ptr<DeadlineTable> deadlines_;
   Scheduler* scheduler_ = nullptr;
   Result<> state_;  // An error once notifications have ended.
   uint64_t last_id_ = 0;

@@ -204,7 +204,8 @@ void FailRequests(int device) {
 
 std::string MakeReloadName(uint64_t node_id) { return fmt::format(".mendfs-reload-{}", node_id); }
 
-void RunNotifierProcess(int socket, int device, const std::filesystem::path& mount_point) {
+void RunNotifierProcess(int socket, int device, DeadlineTable& deadlines,
+                        const std::filesystem::path& mount_point) {
   prctl(PR_SET_NAME, "mendfs-notify");
   // A signal to the process group that has started the mount must not stop or kill this process.
   setsid();
@@ -219,11 +220,12 @@ void RunNotifierProcess(int socket, int device, const std::filesystem::path& mou
   std::shared_ptr<void> exit_guard(nullptr, [](void*) { _exit(0); });
   // One file whose set is unreachable must not delay the notifications of the others.
   ThreadPool threads(kMinThreadCount);
-  PageWatchdog watchdog(threads, [device, weak_guard = std::weak_ptr(exit_guard)](
-                                     uint64_t node_id, uint64_t offset, uint64_t length) {
-    const std::shared_ptr<void> guard = weak_guard.lock();
-    Perform(device, {}, {.node_id = node_id, .size = length, .offset = offset}, {});
-  });
+  PageWatchdog watchdog(
+      threads, deadlines,
+      [device, weak_guard = std::weak_ptr(exit_guard)](uint64_t node_id, uint64_t offset, uint64_t length) {
+        const std::shared_ptr<void> guard = weak_guard.lock();
+        Perform(device, {}, {.node_id = node_id, .size = length, .offset = offset}, {});
+      });
   std::ignore = threads.Run([&watchdog, exit_guard] { watchdog.Run(); });
   std::vector<WatchedCall> raises;  // A raise has taken effect once it blocks.
   for (Message message; recv(socket, &message, sizeof(message), 0) > 0; message = {}) {
@@ -236,7 +238,7 @@ void RunNotifierProcess(int socket, int device, const std::filesystem::path& mou
                           exit_guard] { return Perform(device, mount_point, notification, path); };
     std::erase_if(raises, [](const WatchedCall& call) { return call.HasFinished(); });
     if (notification.kind == Notification::Kind::kSetPageDeadline) {
-      watchdog.SetDeadline(notification.node_id, notification.deadline, notification.size);
+      watchdog.SetDeadline({notification.node_id, notification.size}, notification.deadline);
     } else if (notification.kind == Notification::Kind::kRaiseSize) {
       raises.emplace_back(threads, [reply, perform] { reply(perform()); });
     } else if (notification.kind == Notification::Kind::kRaiseSizeBesideRead) {

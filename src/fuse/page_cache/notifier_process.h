@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/scheduler.h"
+#include "fuse/page_cache/deadline_table.h"
 
 namespace mendfs::fuse {
 
@@ -21,8 +22,8 @@ struct Notification {
     kRaiseSize,
     // The same, but it does not wait for the lock of the last page.
     kRaiseSizeBesideRead,
-    // Drops the pages below the offset `size` at `deadline`, or when the mount ends. Replaces the node's
-    // previous deadline, and has no NotificationResult.
+    // Drops the pages below the offset `size` at `deadline`, or when the mount ends. See
+    // PageWatchdog::SetDeadline. It has no NotificationResult.
     kSetPageDeadline,
     // Makes the kernel ask for the attributes, because no notification lowers i_size. Without
     // CAP_DAC_READ_SEARCH, or if the mount has been moved, it needs a descriptor of one of `thread_ids`.
@@ -65,6 +66,7 @@ struct NotificationResult {
 std::string MakeReloadName(uint64_t node_id);
 
 // Performs each Notification from `socket`, and then sends its NotificationResult back.
-[[noreturn]] void RunNotifierProcess(int socket, int device, const std::filesystem::path& mount_point);
+[[noreturn]] void RunNotifierProcess(int socket, int device, DeadlineTable& deadlines,
+                                     const std::filesystem::path& mount_point);
 
 }  // namespace mendfs::fuse

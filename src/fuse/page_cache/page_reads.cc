@@ -10,6 +10,7 @@
 #include "fuse/caller/caller_fences.h"
 #include "fuse/caller/thread_credentials.h"
 #include "fuse/page_cache/cached_reads.h"
+#include "fuse/page_cache/isolated_nodes.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/page_access.h"
@@ -47,11 +48,22 @@ bool IsSharedMemory(Adapter& adapter, NodeId node_id) {
   return !adapter.session.file_locks.MakeFence(MakeMappingCaller(adapter, node_id)).grants.empty();
 }
 
-// All processes of the mount use a page without a request, so it depends on all their locks on the file.
-LockFence MakePageFence(Adapter& adapter, NodeId node_id) {
-  return IsSharedMemory(adapter, node_id)
-             ? LockFence()
-             : adapter.session.file_locks.MakeFileFence(adapter.nodes.GetFileId(node_id));
+// All processes of the mount use a page without a request, so it depends on all their locks on the file. The
+// bytes with which a holder has opened the file show it nothing from after an eviction, unless a store can
+// change the page. Must follow the read of `version`.
+Task<Result<>> CheckLocksOfPages(Adapter& adapter, NodeId node_id, ContentVersion version) {
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  const std::shared_ptr<WriterState> writers = adapter.nodes.GetState(node_id).writers.lock();
+  const auto is_exempt = [&](uint64_t handle) {
+    const auto file = adapter.open_files.GetStates().find(handle);
+    if (file == adapter.open_files.GetStates().end()) return false;
+    return IsIsolatedFrom(adapter, handle, node_id) ||
+           ((writers == nullptr || !writers->may_be_mapped) && file->second.opened_version == version);
+  };
+  std::vector<LockGuard> guards;
+  const LockFence fence = adapter.session.file_locks.MakeFileFence(file_id, is_exempt);
+  for (const std::shared_ptr<LockGrant>& grant : fence.grants) guards.push_back({file_id, grant});
+  return CheckLockGuards(adapter, std::move(guards));
 }
 
 // A page also depends on the mapping locks of each process that has locked its file.
@@ -85,11 +97,14 @@ Task<Result<>> WaitForPageTruncation(Adapter& adapter, NodeId node_id, uint64_t 
 
 // The caller must check i_size again.
 Task<Result<>> TryLowerSize(Request& request, NodeId node_id, uint64_t size,
-                            PageLeases::RecallDelay recall_delay) {
+                            PageLeases::RecallDelay recall_delay, PageLeases::Turn turn) {
   const NodeState& node = request.GetNode(node_id);
   Result<> result = MakeError(EAGAIN);
-  if (!node.is_lowering_size && !HasUnappliedReplyAbove(request.adapter, node, size))
+  if (!node.is_lowering_size && !HasUnappliedReplyAbove(request.adapter, node, size)) {
+    KeepTurnForLowering(request.adapter, node_id, std::exchange(turn, nullptr));
     result = co_await LowerSizeBesideRead(request, node_id, size, recall_delay);
+  }
+  turn.reset();
   if (HasErrorCode(result, EPERM)) {
     co_return MakeError(EIO,
                         "cannot lower the kernel's size of file {} to {}, because neither the mount point "
@@ -111,33 +126,41 @@ Task<Result<Buffer>> TryReadLeasedPages(Request& request, NodeId node_id, FileIn
   Buffer bytes;
   const auto read_pages = [&](const PageLeases::Attempt& attempt) -> Task<Result<ContentVersion>> {
     PageLeases::RecallDelay recall_delay;
+    PageLeases::Turn turn = attempt.TakeTurn();
     ContentVersion version;
     for (int count = 0; count < kMaxSizePollCount; ++count) {
-      // A second read could queue behind an own write that waits for the delayed recall.
+      if (turn == nullptr) {
+        recall_delay.reset();
+        CO_ASSIGN_OR_RETURN(turn, co_await WaitForReadTurn(adapter, node_id, &attempt));
+      }
       const SnapshotPointer snapshot = adapter.page_leases.FindLeasedSnapshot(file_id);
       if (count == 0 || snapshot == nullptr || GetContentVersion(*snapshot->value.FindInode()) != version) {
-        CO_ASSIGN_OR_RETURN(bytes, co_await ReadPages(adapter, node_id, range,
-                                                      MakePageFence(adapter, node_id), version, attempt));
+        CO_ASSIGN_OR_RETURN(bytes, co_await ReadPages(adapter, node_id, range, version, attempt));
         CO_RETURN_IF_ERROR(co_await CheckGuardsOfLockOwners(request, node_id, info));
         if (!IsSharedMemory(adapter, node_id)) {
+          CO_RETURN_IF_ERROR(co_await CheckLocksOfPages(adapter, node_id, version));
           CO_RETURN_IF_ERROR(co_await CheckGuardsOfPages(request, node_id, version));
           CO_RETURN_IF_ERROR(CheckNoLocalSuccessor(adapter, node_id));
         }
       }
+      CO_RETURN_IF_ERROR(CheckNoWriterBesideIsolatedNode(adapter, node_id));
       const uint64_t end_offset = std::min(range.end, version.size);
       if (IsTruncatingPageBelow(node, end_offset)) {
+        turn.reset();
         CO_RETURN_IF_ERROR(co_await WaitForPageTruncation(adapter, node_id, end_offset));
         continue;
       }
       if (version.size >= range.end || !MayExceedSize(adapter, node, version.size)) co_return version;
       recall_delay = attempt.TryDelayRecall(version);
       if (recall_delay == nullptr) co_return version;  // The read is repeated.
-      CO_RETURN_IF_ERROR(co_await TryLowerSize(request, node_id, version.size, recall_delay));
+      CO_RETURN_IF_ERROR(
+          co_await TryLowerSize(request, node_id, version.size, recall_delay, std::exchange(turn, nullptr)));
     }
     co_return MakeError(EIO, "the kernel keeps a size above that of file {}; call fstat and repeat the call",
                         file_id);
   };
-  CO_RETURN_IF_ERROR(co_await adapter.page_leases.ReadUnderLease(file_id, read_pages));
+  CO_RETURN_IF_ERROR(co_await adapter.page_leases.ReadUnderLease(
+      file_id, read_pages, [&] { return WaitForReadTurn(adapter, node_id); }));
   co_return bytes;
 }
 

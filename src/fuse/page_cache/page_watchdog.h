@@ -5,15 +5,20 @@
 // a page, but it can use those behind it. A blocked range is therefore split, down to single pages.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <mutex>
+#include <span>
+#include <vector>
 
 #include "base/scheduler.h"
 #include "fuse/caller/thread_pool.h"
+#include "fuse/page_cache/deadline_table.h"
 #include "fuse/page_cache/watched_call.h"
 
 namespace mendfs::fuse {
@@ -22,11 +27,11 @@ class PageWatchdog {
  public:
   using Invalidator = std::function<void(uint64_t node_id, uint64_t offset, uint64_t length)>;
 
-  PageWatchdog(ThreadPool& threads, Invalidator invalidate)
-      : threads_(threads), invalidate_(std::move(invalidate)) {}
+  PageWatchdog(ThreadPool& threads, DeadlineTable& table, Invalidator invalidate)
+      : threads_(threads), table_(table), invalidate_(std::move(invalidate)) {}
 
-  // `deadline` is on the clock of EventLoop, or kNoDeadline. The node has no pages from `end_offset` on.
-  void SetDeadline(uint64_t node_id, TimePoint deadline, uint64_t end_offset);
+  // For a deadline that is closer than the next check of the table. Replaces the node's previous such one.
+  void SetDeadline(NodeEnd node, TimePoint deadline);
   // Makes all deadlines expire now.
   void Stop();
   // Returns after Stop, when no page is left that a program can use.
@@ -35,21 +40,35 @@ class PageWatchdog {
  private:
   struct Deadline {
     TimePoint time;
-    uint64_t page_count = 0;
+    NodeEnd node;
   };
 
-  struct Invalidation {
+  struct PageRange {
     uint64_t node_id = 0;
     uint64_t first_index = 0;
     uint64_t page_count = 0;
+  };
+
+  // One thread invalidates the ranges in order.
+  struct Batch {
+    std::vector<PageRange> ranges;
+    std::atomic<size_t> started_count = 0;
+  };
+
+  struct Invalidation {
+    std::shared_ptr<Batch> batch;
     WatchedCall call;
   };
 
-  void StartInvalidation(uint64_t node_id, uint64_t first_index, uint64_t page_count);
+  // REQUIRES: mutex_ is locked.
+  std::vector<NodeEnd> TakeExpiredNodes(TimePoint now);
+  // Spreads `ranges` over at most `batch_count` threads.
+  void StartInvalidations(std::span<const PageRange> ranges, size_t batch_count);
   // Returns true if an invalidation is still running.
   bool SplitBlockedInvalidations();
 
   ThreadPool& threads_;
+  DeadlineTable& table_;
   Invalidator invalidate_;
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -57,6 +76,7 @@ class PageWatchdog {
   std::map<uint64_t, Deadline> deadlines_;  // By node id.
   TimePoint wake_time_ = kNoDeadline;
   bool is_stopping_ = false;
+  TimePoint table_time_;  // Of the latest check of the table.
   std::list<Invalidation> running_invalidations_;
   std::list<WatchedCall> blocked_calls_;
 };

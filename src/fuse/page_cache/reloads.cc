@@ -85,6 +85,7 @@ Task<Result<>> ReloadFile(Adapter& adapter, NodeId node_id, pid_t thread_id, uin
   if (--node.reload_count == 0) node.reloaded_size.reset();
   if (lowers_size && --node.lowering_reload_count == 0) {
     node.lowered_sizes.clear();
+    node.lowering_turn.reset();
     adapter.node_progress.NotifyAll();
   }
   co_return result;

@@ -218,18 +218,22 @@ Task<> WritePages(Adapter& adapter, NodeId node_id, uint64_t offset, Buffer byte
   const std::shared_ptr<WriterState> writers = adapter.nodes.GetState(node_id).writers.lock();
   MENDFS_CHECK(writers != nullptr);  // The request names a writable handle.
   const uint64_t end = offset + bytes.GetSize();
+  adapter.kernel_pages.RecordWriteback(node_id, bytes.GetSize());
   if (!AddUnsavedPages(adapter, *writers, offset, std::exchange(bytes, {}).GetView())) co_return;
   const uint64_t save_count = writers->started_save_count + 1;
   if (!std::exchange(writers->is_saving, true)) adapter.SpawnTask(SavePages(adapter, node_id, writers));
   ++writers->writeback_count;
   // The kernel's wait for the reply is uninterruptible, so within the limit it ends at the first failure.
   OutageWait outage = MakeOutageWait(adapter, node_id);
-  // The save may wait for the change of another mount, which waits for an invalidation.
-  const auto may_wait = [&] {
-    return writers->save_result && !adapter.kernel_pages.IsInvalidating(node_id) && !outage.IsConfirmed();
+  const auto must_wait = [&] {
+    // The save may wait for the change of another mount, which waits for an invalidation.
+    // It also waits for a reload that has the turn, and that may wait for these pages.
+    if (writers->save_result && (adapter.kernel_pages.IsInvalidating(node_id) ||
+                                 adapter.nodes.GetState(node_id).lowering_turn != nullptr))
+      return false;
+    return IsOverLimit(adapter, *writers) || (writers->save_result && !outage.IsConfirmed());
   };
-  while (writers->is_saving && writers->finished_save_count < save_count &&
-         (IsOverLimit(adapter, *writers) || may_wait()))
+  while (writers->is_saving && writers->finished_save_count < save_count && must_wait())
     co_await adapter.node_progress.Wait();
   if (!writers->save_result && IsOverLimit(adapter, *writers)) {
     writers->unsaved_pages.erase(writers->unsaved_pages.lower_bound(offset / GetPageBytes()),

@@ -52,8 +52,9 @@ GatedRequest MakeGatedRequest(const RequestType& request, RequestFlags flags) {
     gated.flags.is_replication = false;
     std::ranges::for_each(request.keys, add_key);
   } else if constexpr (std::is_same_v<RequestType, PageLeaseRequest>) {
-    // A renewal of several leases is refused only for the files that the set does not own.
-    if (request.keys.size() == 1) add_key(request.keys.front());
+    // A renewal of several leases is refused only for the files that the set does not own. So is the
+    // extension for an invalidation, which a seal waits for.
+    if (request.keys.size() == 1 && !request.extension.is_invalidating) add_key(request.keys.front());
   } else if constexpr (std::is_same_v<RequestType, CountOtherUsersRequest>) {
     if (!request.asks_previous_set) add_key(MakeInodeKey(request.file_id));
   } else if constexpr (std::is_same_v<RequestType, AnnounceUnlinkRequest>) {

@@ -51,7 +51,11 @@ bool HasValidFields(const ReadRequest& request) {
          std::ranges::all_of(request.renewals, IsValidKey, &LeaseRenewal::key);
 }
 
-bool HasValidFields(const PageLeaseRequest& request) { return request.keys.size() <= kMaxRenewalCount; }
+bool HasValidFields(const PageLeaseRequest& request) {
+  const Duration drop_duration(request.extension.drop_nanoseconds);
+  return request.keys.size() <= kMaxRenewalCount && drop_duration >= Duration::zero() &&
+         drop_duration <= kMaxLeaseDeadline;
+}
 
 // The acceptor checks the value.
 bool HasValidFields(const AcceptRequest& request) {

@@ -56,6 +56,10 @@ Server::Server(Scheduler& scheduler, Network& network, Store& store, const NodeO
       request_queue_(scheduler, replica_.timing, replica_.queue_delay,
                      std::bind_front(&Server::Dispatch, this)) {
   acceptor_.add_unpublished_sets = std::bind_front(&SummaryMonitor::AddUnpublishedSets, &summary_monitor_);
+  // The holder has not asked for this, and may be in the middle of a read of its cached pages.
+  page_leases_.handle_expiry = [this](std::string_view key, TimePoint /*expiry*/) {
+    blob_auditor_.RetainGarbage(Key(key));
+  };
   replica_.gates.AddListener(std::bind_front(&Server::HandleGateChange, this));
   for (const auto& [slot, stored] : replica_.gates.GetStored()) HandleGateChange(slot);
 }

@@ -30,7 +30,7 @@ void LeaseTable::EvictExpired(size_t max_visit_count) {
                 [this](std::string_view key, Leases& leases) {
                   if (leases.waiting_change_count > 0) return false;
                   EraseExpired(key, leases);
-                  return true;
+                  return leases.expiry_by_holder.empty();
                 });
 }
 
@@ -87,6 +87,12 @@ bool LeaseTable::IsHeldBy(const Key& key, HolderId holder) {
   if (leases == nullptr) return false;
   const auto lease = leases->expiry_by_holder.find(holder);
   return lease != leases->expiry_by_holder.end() && lease->second > scheduler_.GetTime();
+}
+
+void LeaseTable::Prolong(const Key& key, HolderId holder, Duration duration) {
+  const TimePoint now = scheduler_.GetTime();
+  TimePoint& expiry = leases_.Touch(key, now).expiry_by_holder.at(holder);
+  expiry = std::max(expiry, now + duration);
 }
 
 std::optional<TimePoint> LeaseTable::FindOtherExpiry(const Key& key, HolderId holder) {

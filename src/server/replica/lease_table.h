@@ -44,6 +44,9 @@ class LeaseTable {
 
  protected:
   bool IsHeldBy(const Key& key, HolderId holder);
+  // Makes the lease last for at least `duration`, also while a change waits. REQUIRES: the holder has a
+  // lease.
+  void Prolong(const Key& key, HolderId holder, Duration duration);
   // Of some unexpired lease of another holder.
   std::optional<TimePoint> FindOtherExpiry(const Key& key, HolderId holder);
   // Leaves the lease of `exempt_holder`, and grants none until `next_step` has returned too.

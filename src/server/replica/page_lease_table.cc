@@ -28,10 +28,19 @@ Task<PageLeaseRequest::Reply> PageLeaseTable::GrantLeases(const PageLeaseRequest
     PageLeaseGrant& grant = reply.emplace_back();
     if (replica_.lost_keys.Contains(key)) continue;
     const RowPins pins = co_await replica_.records.LoadRows(key, KeyAccess::kRead);
-    if (!replica_.gates.IsOwned(GetSlot(key))) continue;
+    const bool is_extension = request.extension.is_invalidating && IsHeldBy(key, holder);
+    // A seal waits for an extended lease.
+    const bool is_sealed = replica_.gates.GetState(GetSlot(key)) == GateState::kSealed;
+    if (!replica_.gates.IsOwned(GetSlot(key)) && !(is_extension && is_sealed)) continue;
     grant.version = GetContentVersion(LoadLeasedInode(replica_, key));
     grant.was_held = IsHeldBy(key, holder);
-    grant.nanoseconds = GrantWithinDeadline(key, holder).count();
+    const Duration duration = grant.was_held && is_extension ? ExtendForInvalidation(key, holder)
+                                                             : GrantWithinDeadline(key, holder);
+    grant.nanoseconds = duration.count();
+    // A shorter lease ends at the deadline of a move.
+    if (duration == replica_.timing.lease_duration && request.extension.drop_nanoseconds > 0 &&
+        IsEnabled(SafetyRule::kChangeWaitsForPageDrop))
+      Prolong(key, holder, duration + Duration(request.extension.drop_nanoseconds));
   }
   co_return reply;
 }
@@ -48,6 +57,18 @@ Duration PageLeaseTable::GrantWithinDeadline(const Key& key, HolderId holder) {
   }
   const Duration duration = Grant(key, holder, max_duration);
   replica_.lease_deadlines.RecordLease(GetSlot(key), duration);
+  return duration;
+}
+
+Duration PageLeaseTable::ExtendForInvalidation(const Key& key, HolderId holder) {
+  CountBranch("page lease extended for an invalidation");
+  const Duration duration = replica_.timing.lease_duration;
+  if (replica_.lease_deadlines.LimitDuration(GetSlot(key), duration) < duration) {
+    late_keys_.insert(key);
+  } else {
+    replica_.lease_deadlines.RecordLease(GetSlot(key), duration);
+  }
+  Prolong(key, holder, duration);
   return duration;
 }
 

@@ -17,6 +17,7 @@ class PageLeaseTable : private LeaseTable {
       : LeaseTable(replica.scheduler, replica.timing.lease_duration, std::move(send_recall)),
         replica_(replica) {}
 
+  using LeaseTable::handle_expiry;
   using LeaseTable::Release;
   using LeaseTable::RepeatRecalls;
 
@@ -31,6 +32,8 @@ class PageLeaseTable : private LeaseTable {
 
  private:
   Duration GrantWithinDeadline(const Key& key, HolderId holder);
+  // REQUIRES: IsHeldBy.
+  Duration ExtendForInvalidation(const Key& key, HolderId holder);
   // Returns the holder whose own change the accept is, or kNoHolder.
   HolderId FindChangingHolder(const AcceptRequest& request, const Value& value);
 

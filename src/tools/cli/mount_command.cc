@@ -74,6 +74,7 @@ Result<> ExtractOwnOptions(MountOptions& options) {
   options.allows_unavailable = std::erase(options.fuse_options, "allow_unavailable") > 0;
   options.buffers_writes = std::erase(options.fuse_options, "buffered_writes") > 0;
   options.caches_reads = std::erase(options.fuse_options, "cached_reads") > 0;
+  options.caches_paths = std::erase(options.fuse_options, "cached_paths") > 0;
   options.uses_leases = std::erase(options.fuse_options, "no_leases") == 0;
   options.is_never_paused = std::erase(options.fuse_options, "never_paused") > 0;
   options.squashes_root = std::erase(options.fuse_options, "root_squash") > 0;
@@ -105,6 +106,7 @@ Result<> CheckRemount(MountOptions options) {
     return refuse_option(fmt::format("{}={}", kOutageTimeoutName, options.outage_timeout.count()));
   if (options.buffers_writes != current.buffers_writes) return refuse_option("buffered_writes");
   if (options.caches_reads != current.caches_reads) return refuse_option("cached_reads");
+  if (options.caches_paths != current.caches_paths) return refuse_option("cached_paths");
   if (options.squashes_root != current.squashes_root) return refuse_option("root_squash");
   if (options.subdirectory != current.subdirectory)
     return refuse_option("subdirectory=" + options.subdirectory);

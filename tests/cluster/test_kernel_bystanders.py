@@ -1,0 +1,61 @@
+"""The fence of a lost lock raises SIGBUS only in the process that has lost it."""
+
+import fcntl
+import mmap
+import os
+
+import pytest
+
+from kernel_support import start_steps
+from lock_support import evict_lock
+from posix_support import requires_shared_mappings
+from test_kernel_read_fences import (assert_next_step_raises_sigbus, disable_crash_reports, map_path,
+                                     overwrite_file, read_mapping_in_process)
+
+pytestmark = requires_shared_mappings
+
+
+def map_under_shared_lock(path):
+    disable_crash_reports()
+    descriptor = os.open(path, os.O_RDONLY)
+    fcntl.lockf(descriptor, fcntl.LOCK_SH)
+    mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+    assert mapping[:] == b"old"
+    yield os.getpid()
+    while True:
+        yield mapping[:]
+
+
+def map_repeatedly(path):
+    disable_crash_reports()
+    mapping = map_path(path)
+    while True:
+        yield mapping[:]
+
+
+def test_unchanged_file_stays_mapped_after_the_eviction_of_another_process(cluster):
+    path, other_path = (mount / "texture" for mount in cluster.mounts)
+    other_path.write_bytes(b"old")
+    with start_steps(map_under_shared_lock(path)) as run_holder_step:
+        with start_steps(map_repeatedly(path)) as run_reader_step:
+            run_holder_step()
+            assert run_reader_step() == b"old"
+            evict_lock(cluster.get_process_id("mount", 0), other_path)
+            assert (run_reader_step(), run_holder_step()) == (b"old", b"old")
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("writer_index", [0, 1])
+def test_later_process_maps_the_changed_file_of_an_evicted_one(cluster, writer_index):
+    path, other_path = (mount / "texture" for mount in cluster.mounts)
+    other_path.write_bytes(b"old")
+    with start_steps(map_under_shared_lock(path)) as run_holder_step:
+        process_id = run_holder_step()
+        evict_lock(cluster.get_process_id("mount", 0), other_path)
+        assert run_holder_step() == b"old"
+        overwrite_file(cluster.mounts[writer_index] / "texture", b"new")
+        assert read_mapping_in_process(path) == b"new"
+        with start_steps(map_repeatedly(path)) as run_reader_step:
+            assert run_reader_step() == b"new"
+            assert_next_step_raises_sigbus(run_holder_step, process_id)
+            assert run_reader_step() == b"new"
