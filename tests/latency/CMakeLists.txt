@@ -21,3 +21,12 @@ add_latency_tests(racers --count=3 kill freeze wipe power_cut spare slow_disk pa
 add_latency_tests(racers "--seed=10;--count=3" slow_cpu)
 add_latency_tests(backlog --fault-count=1 kill wipe partition damaged_index)
 add_latency_tests(large_files --count=1 kill wipe partition damaged_index)
+
+# These known issues are expected to fail. Each change of timing draws the seeds anew, so any of ten may show them.
+foreach(fault wipe partition)
+  add_test(NAME latency.known_issue.slow_servers.${fault}
+           COMMAND sh -c "seq 10 | while read seed\ndo \"$@\" --seed $seed | grep '^seed .* failed' && break\ndone" sh
+                   $<TARGET_FILE:latency_simulator> slow_servers ${fault})
+  set_tests_properties(latency.known_issue.slow_servers.${fault} PROPERTIES
+                       PASS_REGULAR_EXPRESSION "failed: [0-9]+ calls, [1-9][0-9]* slow" COST 1000)
+endforeach()

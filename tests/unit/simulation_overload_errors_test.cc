@@ -168,6 +168,15 @@ TEST_F(OverloadErrorTest, RestartedServerCatchesUpUnderLoad) {
   RunScenario(scenario());
 }
 
+TEST_F(OverloadErrorTest, KnownIssueSlowServerCatchesUpUnderLoad) {
+  const auto scenario = [&]() -> Task<> {
+    co_await StartFarm({.client_count = 20, .server_costs = {.message = 400us, .request = 2ms}});
+    GetServer(0).host.cpu_costs = {.message = 40ms, .request = 200ms};
+    ExpectBrokenPromise(co_await HealsAfterRestartUnderLoad(), "the set has not healed");
+  };
+  RunScenario(scenario());
+}
+
 class RepairLatencyTest : public OverloadErrorTest {
  protected:
   Task<> MeasureCalls() {
