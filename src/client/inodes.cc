@@ -10,25 +10,6 @@ tl::unexpected<Error> MakeDeletedError(FileId file_id) {
   return MakeError(ESTALE, "file {} has been deleted", file_id);
 }
 
-// Loads no page, so it overestimates if an unmerged edit overlaps data in a page that has holes.
-uint64_t CountAllocatedBytes(const Inode& inode) {
-  const ExtentMap& map = inode.extent_map;
-  const std::vector<Extent> edits = FlattenEdits(map.edits);
-  uint64_t byte_count = 0;
-  for (size_t index = 0; index < map.GetPageCount() && map.GetPageRange(index).begin < inode.size; ++index) {
-    ByteRange range = map.GetPageRange(index);
-    range.end = std::min(range.end, inode.size);
-    uint64_t unedited_bytes = range.end - range.begin;
-    for (const Extent& edit : FindOverlap(edits, range)) {
-      const uint64_t length = std::min(edit.range.end, range.end) - std::max(edit.range.begin, range.begin);
-      unedited_bytes -= length;
-      if (edit.blob) byte_count += length;
-    }
-    if (!map.pages.empty()) byte_count += std::min(unedited_bytes, map.pages[index].data_bytes);
-  }
-  return byte_count;
-}
-
 }  // namespace
 
 Task<Result<SnapshotPointer>> ReadInodeSnapshot(Session& session, FileId file_id) {
@@ -99,7 +80,7 @@ Attributes MakeAttributes(FileId file_id, const Inode& inode) {
           .group_id = inode.group_id,
           .link_count = static_cast<uint32_t>(inode.CountNames()),
           .size = std::min(inode.size, kMaxFileBytes),
-          .allocated_bytes = CountAllocatedBytes(inode),
+          .allocated_bytes = inode.GetAllocatedBytes(),
           .device = inode.device,
           .access_time = inode.access_time,
           .modification_time = inode.modification_time,

@@ -1,9 +1,11 @@
 #include "fuse/mount_root.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include "fuse/counters.h"
 #include "fuse/mount.h"
+#include "fuse/request.h"
 
 namespace mendfs::fuse {
 namespace {
@@ -40,6 +42,21 @@ Task<Result<>> ResolveRootForRequest(Adapter& adapter, std::string operation, st
     spdlog::warn("{}", FormatError(result.error()));
   }
   co_return result;
+}
+
+Task<bool> HasLeftMountRoot(const Request& request, NodeId directory_node_id) {
+  const FileId root_id = request.adapter.nodes.GetRootId();
+  if (root_id == kRootId || request.adapter.notifier.HasThread(request.GetThreadId())) co_return false;
+  FileId directory_id = request.GetFileId(directory_node_id);
+  for (absl::flat_hash_set<FileId> visited_ids;
+       directory_id != root_id && directory_id != kRootId && visited_ids.insert(directory_id).second;) {
+    const Result<SnapshotPointer> snapshot = co_await request.session.reader.Read(
+        MakeInodeKey(directory_id), {.is_cacheable = true, .expects_reuse = true, .is_optional = true});
+    const Inode* inode = snapshot ? (*snapshot)->value.FindInode() : nullptr;
+    if (inode == nullptr) co_return false;
+    directory_id = inode->parent_id;
+  }
+  co_return directory_id == kRootId;
 }
 
 }  // namespace mendfs::fuse

@@ -8,10 +8,16 @@
 
 namespace mendfs::fuse {
 
+class Request;
+
 // Makes `adapter.subdirectory` the root node's directory, unless a concurrent call has done so.
 Task<Result<>> ResolveMountRoot(Adapter& adapter);
 
 // Precedes the handler of a request while the root is unresolved. `name` is the request's name argument.
 Task<Result<>> ResolveRootForRequest(Adapter& adapter, std::string operation, std::string name);
+
+// True if another mount has moved the directory, or one of its ancestors, out of the subdirectory. An
+// ancestor that is deleted, or whose set has no quorum, proves nothing.
+Task<bool> HasLeftMountRoot(const Request& request, NodeId directory_node_id);
 
 }  // namespace mendfs::fuse

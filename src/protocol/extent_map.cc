@@ -104,6 +104,23 @@ uint64_t ExtentMap::CountDataBytes() const {
   return byte_count;
 }
 
+uint64_t ExtentMap::CountAllocatedBytes(uint64_t size) const {
+  const std::vector<Extent> flat_edits = FlattenEdits(edits);
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < GetPageCount() && GetPageRange(index).begin < size; ++index) {
+    ByteRange range = GetPageRange(index);
+    range.end = std::min(range.end, size);
+    uint64_t unedited_bytes = range.end - range.begin;
+    for (const Extent& edit : FindOverlap(flat_edits, range)) {
+      const uint64_t length = std::min(edit.range.end, range.end) - std::max(edit.range.begin, range.begin);
+      unedited_bytes -= length;
+      if (edit.blob) byte_count += length;
+    }
+    if (!pages.empty()) byte_count += std::min(unedited_bytes, pages[index].data_bytes);
+  }
+  return byte_count;
+}
+
 // NOLINTNEXTLINE(misc-no-recursion): the depth is the logarithm of the count.
 std::vector<Extent> FlattenEdits(std::span<const Extent> edits) {
   if (AreSortedAndDisjoint(edits)) return {edits.begin(), edits.end()};

@@ -55,8 +55,11 @@ struct ExtentMap {
   size_t FindPage(uint64_t offset) const;
   // Fails with EBADMSG if no merge can have written the page. Valid pages hold no more extents than bytes.
   Result<> CheckPage(size_t page_index) const;
-  // An upper bound: overwritten bytes count until the next merge.
+  // What the replicas store: overwritten and discarded bytes count until the next merge.
   uint64_t CountDataBytes() const;
+  // The bytes of a file of `size` bytes, without holes. Loads no page, so it overestimates if an unmerged
+  // edit overlaps data in a page that has holes.
+  uint64_t CountAllocatedBytes(uint64_t size) const;
 };
 
 // Fails with EBADMSG.

@@ -6,7 +6,7 @@
 
 namespace mendfs {
 
-// The properties of a linked inode that its project's usage depends on.
+// The properties of a linked inode, or one that awaits its first link, that its project's usage depends on.
 struct CountedInode {
   bool is_project_root = false;
   bool is_directory = false;

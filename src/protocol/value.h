@@ -47,7 +47,17 @@ struct DirectorySummary {
   Clock latest_clock = 0;  // Of the latest change of a name. 0 in replica formats 1 and 2.
   WallTime latest_time = 0;
   std::vector<ShardState> shards;  // Sorted by slot. May omit those that never had a name.
+  // Of the latest abandoned changes that a later one may have hidden. See client/directory/late_timestamps.h.
+  std::vector<Clock> late_change_clocks;
+  Clock late_stamp_clock = 0;  // When a server settled the last of those.
+  WallTime late_stamp_time = 0;
   UnknownFields unknown_fields;
+};
+
+// The project of the directory that has the link.
+struct LinkLabel {
+  OperationId link_id;
+  FileId project_id = 0;
 };
 
 struct Inode {
@@ -87,8 +97,10 @@ struct Inode {
 
   // The root directory of the file's project, or 0. A new file inherits it from its directory.
   FileId project_id = 0;
-  Clock project_clock = 0;       // Of the change that set project_id. 0 for the creation.
-  std::string project_settings;  // Of a project's root: encoded ProjectSettings. See protocol/projects.h.
+  Clock project_clock = 0;         // Of the change that set project_id. 0 for the creation.
+  std::string project_settings;    // Of a project's root: encoded ProjectSettings. See protocol/projects.h.
+  bool awaits_first_link = false;  // PublishFile is writing this orphan, which counts towards its project.
+  std::vector<LinkLabel> foreign_links;     // The names outside project_id, from before that project was set.
   std::vector<OperationId> trash_link_ids;  // Those of link_ids whose entries are in a trash directory.
 
   UnknownFields unknown_fields;
@@ -99,7 +111,7 @@ struct Inode {
     std::erase(link_ids, link_id);
     std::erase(trash_link_ids, link_id);
   }
-  uint64_t GetAllocatedBytes() const { return std::min(size, extent_map.CountDataBytes()); }
+  uint64_t GetAllocatedBytes() const { return extent_map.CountAllocatedBytes(size); }
 };
 
 struct Link {

@@ -23,10 +23,10 @@ inline constexpr auto kFields<LockHolder> = std::tuple{
 
 template <>
 inline constexpr auto kFields<DirectorySummary> = std::tuple{
-    Field{1, &DirectorySummary::is_complete},
-    Field{2, &DirectorySummary::latest_clock},
-    Field{3, &DirectorySummary::latest_time},
-    Field{4, &DirectorySummary::shards},
+    Field{1, &DirectorySummary::is_complete},        Field{2, &DirectorySummary::latest_clock},
+    Field{3, &DirectorySummary::latest_time},        Field{4, &DirectorySummary::shards},
+    Field{5, &DirectorySummary::late_change_clocks}, Field{6, &DirectorySummary::late_stamp_clock},
+    Field{7, &DirectorySummary::late_stamp_time},
 };
 
 template <>
@@ -56,6 +56,8 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{170, &Inode::project_id},
     Field{171, &Inode::project_clock},
     Field{172, &Inode::project_settings},
+    Field{175, &Inode::awaits_first_link},
+    Field{176, &Inode::foreign_links},
     Field{180, &Inode::trash_link_ids},
 };
 

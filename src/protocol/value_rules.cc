@@ -72,6 +72,7 @@ Result<> CheckInode(const Inode& inode) {
   RETURN_IF_ERROR(CheckUnknownFields(inode));
   const uint64_t max_size = S_ISREG(inode.mode) ? kMaxFileBytes : inode.symlink_target.size();
   RETURN_IF_ERROR(CheckLimit(inode.size, max_size, "bytes as its size"));
+  RETURN_IF_ERROR(CheckLimit(inode.foreign_links.size(), kMaxLinkCount, "links in other projects"));
   RETURN_IF_ERROR(CheckLimit(inode.link_ids.size(), kMaxLinkCount, "links"));
   RETURN_IF_ERROR(CheckLimit(inode.trash_link_ids.size(), kMaxLinkCount, "links in the trash"));
   RETURN_IF_ERROR(

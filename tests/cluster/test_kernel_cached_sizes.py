@@ -134,9 +134,11 @@ def test_buffered_write_with_the_append_flag_overwrites_nothing_without_thread_i
             os.fsync(file.fileno())
             with open_descriptor(cluster.mounts[0] / "file", os.O_APPEND) as other:
                 os.write(other, b"tail")
+            assert write_once(file.fileno(), b"!", 0, os.RWF_APPEND) == -errno.EINTR
+            os.fsync(file.fileno())
+            assert (cluster.mounts[0] / "file").read_bytes() == b"headtail"
             assert write_once(file.fileno(), b"!", 0, os.RWF_APPEND) == 1
-            assert get_error_code(lambda: os.fsync(file.fileno())) == get_error_code(file.close) == errno.EIO
-    assert (cluster.mounts[0] / "file").read_bytes() == b"headtail"
+    assert (cluster.mounts[0] / "file").read_bytes() == b"headtail!"
 
 
 def test_ftruncate_succeeds_beside_truncate_in_another_pid_namespace(start_cluster):

@@ -256,6 +256,29 @@ def test_rename_waits_for_the_buffered_writes_of_its_file(start_cluster):
             assert (cluster.mounts[1] / str(index + 1)).stat().st_size == index + 1
 
 
+def test_file_with_a_lost_buffered_write_is_not_published_until_it_is_written_again(start_cluster):
+    def publish_after_failure():
+        descriptor = os.open(temporary, os.O_WRONLY | os.O_CREAT)
+        yield "opened"
+        os.write(descriptor, b"lost")
+        yield get_error_code(lambda: os.close(descriptor))
+
+    cluster = start_cluster(mount_count=1, mount_options="buffered_writes")
+    temporary, frame = cluster.mounts[0] / "temporary", cluster.mounts[0] / "frame"
+    frame.write_bytes(b"good")
+    with start_steps(publish_after_failure()) as run_step:
+        run_step()
+        with cluster.kill_temporarily(0, 1):
+            assert run_step() != 0
+    wait_until(lambda: get_error_code((cluster.mounts[0] / "probe").touch) == 0, "the mount has a quorum")
+    assert get_error_code(lambda: temporary.rename(frame)) == errno.EIO
+    assert get_error_code(lambda: os.link(temporary, cluster.mounts[0] / "link")) == errno.EIO
+    assert frame.read_bytes() == b"good"
+    temporary.write_bytes(b"better")
+    temporary.rename(frame)
+    assert frame.read_bytes() == b"better"
+
+
 @requires_shared_mappings
 def test_store_after_the_last_close_is_saved_or_reported(cluster):
     path, other_path = (mount / "file" for mount in cluster.mounts)

@@ -64,6 +64,64 @@ TEST_F(ProjectUsageTest, CountsEachFileOnceForItsOwner) {
   RunScenario(scenario());
 }
 
+TEST_F(ProjectUsageTest, CountsNoHoleOfASparseFile) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId project_id = co_await AddProject("/show");
+    const FileId file_id = co_await AddFile("/show/sparse", "");
+    for (uint64_t index = 0; index < 100; ++index)
+      ExpectValue(co_await Write(session_, {}, file_id, index * 1000, Buffer::Copy("0123456789")));
+    EXPECT_EQ((co_await GetSettledUsage(project_id)).used_bytes, 1000);
+    ExpectSuccess(
+        co_await Allocate(session_, {}, file_id, 0, 30000, {.keeps_size = true, .makes_hole = true}));
+    EXPECT_EQ((co_await GetSettledUsage(project_id)).used_bytes, 700);
+    for (const uint64_t size : {40000, 100000})
+      ExpectValue(co_await SetAttributes(session_, {}, file_id, {.size = size}));
+    EXPECT_EQ((co_await GetSettledUsage(project_id)).used_bytes, 100);
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(ProjectUsageTest, CountsAnUnnamedFileOnlyWhileItIsBeingPublished) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId project_id = co_await AddProject("/show");
+    for (const bool fails : {true, false}) {
+      int chunk_count = 0;
+      const ContentSource read_content = [&]() -> Task<Result<Buffer>> {
+        if (++chunk_count <= 6) co_return Buffer::Copy("0123456789");
+        EXPECT_EQ((co_await GetSettledUsage(project_id)).used_bytes, 60);
+        co_return fails ? Result<Buffer>(MakeError(EINVAL)) : Buffer();
+      };
+      const Location location{project_id, "frame"};
+      const Result<Attributes> file =
+          co_await PublishFile(session_, {}, location, 0640, RenameMode::kReplace, read_content);
+      EXPECT_EQ(file.has_value(), !fails);
+      EXPECT_EQ((co_await GetSettledUsage(project_id)).used_bytes, fails ? 0 : 60);
+    }
+    co_await RemoveTree("/show/frame");
+    EXPECT_EQ(co_await GetSettledUsage(project_id), UsageCounts{});
+  };
+  RunScenario(scenario());
+}
+
+TEST_F(ProjectUsageTest, FileLeavesAProjectWithItsLastNameThere) {
+  const auto scenario = [&]() -> Task<> {
+    const FileId first_id = co_await AddDirectory("/first");
+    const FileId second_id = co_await AddDirectory("/second");
+    const FileId file_id = co_await AddFile("/outside", "12345");
+    for (const char* path : {"/first/a", "/second/a", "/second/b"})
+      ExpectValue(co_await CreateHardLink(session_, {}, file_id, co_await Locate(path)));
+    for (const FileId id : {first_id, second_id}) ExpectSuccess(co_await SetProject(session_, id, {}));
+    for (const auto& [path, first_bytes, second_bytes] :
+         {std::tuple("/second/a", 0, 5), std::tuple("/second/b", 5, 0), std::tuple("/first/a", 0, 0)}) {
+      co_await RemoveTree(path);
+      EXPECT_EQ((co_await GetSettledUsage(first_id)).used_bytes, first_bytes) << path;
+      EXPECT_EQ((co_await GetUsage(second_id)).used_bytes, second_bytes) << path;
+    }
+    ExpectValue(co_await CreateHardLink(session_, {}, file_id, {kRootId, "further"}));
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(ProjectUsageTest, StaysRightThroughCrashesAndLostDisks) {
   const auto scenario = [&]() -> Task<> {
     const FileId project_id = co_await AddProject("/show");

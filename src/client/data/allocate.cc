@@ -19,7 +19,7 @@ namespace {
 // Takes as much of `range` for written as the file's data could cover, which needs no page of its map.
 uint64_t CountNeededBytes(const Inode& inode, ByteRange range) {
   const uint64_t bytes_below_size = SubtractSaturating(std::min(range.end, inode.size), range.begin);
-  return range.end - range.begin - std::min(bytes_below_size, inode.extent_map.CountDataBytes());
+  return range.end - range.begin - std::min(bytes_below_size, inode.GetAllocatedBytes());
 }
 
 Result<> CheckRangeFits(uint64_t needed_bytes, uint64_t free_bytes) {

@@ -19,6 +19,7 @@ constexpr size_t kInitialEditLimit = 96;
 constexpr size_t kMaxConcurrentEdits = 128;
 // Of the unedited pages that one merge loads in order to join them. Later merges join the rest.
 constexpr size_t kMaxJoinLoadCount = 32;
+constexpr Duration kHoleMergeDelay = 100ms;
 
 struct MergedPage {
   Page page;
@@ -119,11 +120,19 @@ Task<Result<std::vector<MergedPage>>> MergePages(Session& session, const Key& ke
   co_return co_await JoinPages(session, key, map, std::move(pages));
 }
 
+// A project's usage is exact only once the holes in pages are merged.
+bool NeedsMerge(const Inode& inode) {
+  const ExtentMap& map = inode.extent_map;
+  return map.edits.size() >= kMergeEditCount ||
+         (inode.project_id != 0 && !map.pages.empty() &&
+          std::ranges::any_of(map.edits, [](const Extent& edit) { return !edit.blob; }));
+}
+
 // Writers only append edits or extend the last one, so they do not conflict with a merge of the earlier ones.
 Task<Result<>> MergeEdits(Session& session, FileId file_id) {
   CO_ASSIGN_OR_RETURN(const InodePointer base, co_await ReadInode(session, file_id));
   const ExtentMap& base_map = base->extent_map;
-  if (base_map.edits.size() < kMergeEditCount) co_return {};
+  if (!NeedsMerge(*base)) co_return {};
   const std::span<const Extent> edits = SelectEdits(base_map);
   const Result<std::vector<MergedPage>> pages =
       co_await MergePages(session, MakeInodeKey(file_id), base_map, FlattenEdits(edits));
@@ -158,6 +167,16 @@ Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
   co_return result;
 }
 
+// A merge that is running omits a new hole. The delay lets a series of holes share a merge.
+Task<> MergeHoles(Session& session, FileId file_id) {
+  if (!session.files_with_new_holes.insert(file_id).second) co_return;
+  do {
+    co_await session.scheduler.Sleep(kHoleMergeDelay);
+  } while (session.merging_files.contains(file_id));
+  session.files_with_new_holes.erase(file_id);
+  std::ignore = co_await MergeEditsOnce(session, file_id);
+}
+
 // Returns the range of the one edit or extension since `version`, unless it lies beyond the previous end.
 std::optional<ByteRange> FindOverwrittenRange(const Inode& inode, ContentVersion version) {
   const std::vector<Extent>& edits = inode.extent_map.edits;
@@ -186,6 +205,7 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
   size_t edit_limit = kInitialEditLimit;
   co_return co_await RetryWhile(session.cluster, EAGAIN, [&]() -> Task<Result<>> {
     size_t edit_count = 0;
+    bool has_new_hole = false;
     std::optional<ByteRange> overwritten_range;
     const auto edit = [&](Proposal& proposal, const Inode& inode) -> Result<> {
       const ExtentMap& map = inode.extent_map;
@@ -193,6 +213,7 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
       const ContentVersion version = GetContentVersion(inode);
       RETURN_IF_ERROR(mutator(proposal, inode));
       edit_count = map.edits.size();
+      has_new_hole = inode.project_id != 0 && !map.pages.empty() && edit_count > 0 && !map.edits.back().blob;
       overwritten_range = FindOverwrittenRange(inode, version);
       if (overwritten_range && !BlobRepacker::MayHaveSparseBlob(inode)) overwritten_range.reset();
       return {};
@@ -205,6 +226,7 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
       CO_RETURN_IF_ERROR(co_await MergeEditsOnce(session, file_id));
     }
     if (result && overwritten_range) session.blob_repacker.RecordOverwrite(file_id, *overwritten_range);
+    if (result && has_new_hole) session.background_tasks.Spawn(MergeHoles(session, file_id));
     if (result && edit_count >= kMergeEditCount)
       session.background_tasks.Spawn(MergeEditsOnce(session, file_id));
     co_return result;

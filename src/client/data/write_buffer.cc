@@ -1,7 +1,7 @@
 #include "client/data/write_buffer.h"
 
 #include "base/test_hooks.h"
-#include "client/data/compare_and_write.h"
+#include "client/projects/quota.h"
 
 namespace mendfs {
 namespace {
@@ -14,30 +14,36 @@ constexpr Duration kMaxDelay = 100ms;
 
 }  // namespace
 
+bool WriteBuffer::HasSpaceFor(const BufferedWriter& writer, size_t byte_count) const {
+  return IsQuotaKnownToAdmit(session_, writer.project_id, buffered_bytes_ + byte_count) &&
+         session_.cluster.GetSetOfKey(MakeInodeKey(writer.file_id)).HasSpace(SpaceNeed::kData);
+}
+
+Result<> WriteBuffer::CheckNoWriteIsLost(FileId file_id) const {
+  const auto failure = failures_.find(file_id);
+  if (failure == failures_.end()) return {};
+  const int code = failure->second == ENOSPC || failure->second == EDQUOT ? failure->second : EIO;
+  return MakeError(code, "a buffered write to file {} has failed, and it has not been written again",
+                   file_id);
+}
+
 Result<> WriteBuffer::AddWrite(const std::shared_ptr<BufferedWriter>& writer, const Credentials& credentials,
-                               uint64_t offset, std::string_view bytes, const LockFence& fence,
-                               bool must_be_end) {
+                               uint64_t offset, std::string_view bytes, const LockFence& fence) {
   RETURN_IF_ERROR(writer->result);
   std::shared_ptr<File>& file = files_[writer->file_id];
   const bool is_new = file == nullptr;
   if (is_new) file = std::make_shared<File>(session_.scheduler);
   const auto can_join = [&](const PendingWrite& last) {
     return !last.is_sealed && last.writer == writer && last.user_id == credentials.user_id &&
-           last.must_be_end == must_be_end && offset >= last.offset + (must_be_end ? last.bytes.size() : 0) &&
-           offset <= last.offset + last.bytes.size() &&
+           offset >= last.offset && offset <= last.offset + last.bytes.size() &&
            offset + bytes.size() <= last.offset + kMaxAtomicBytes;
   };
   if (!is_new && can_join(file->writes.back())) {
     CountBranch("buffered writes joined");
   } else {
     if (!is_new) SealLastWrite(*file);
-    file->writes.push_back({writer,
-                            credentials.user_id,
-                            fence,
-                            offset,
-                            {},
-                            session_.scheduler.GetTime() + kMaxDelay,
-                            must_be_end});
+    file->writes.push_back(
+        {writer, credentials.user_id, fence, offset, {}, session_.scheduler.GetTime() + kMaxDelay});
     buffered_bytes_ += kWriteOverheadBytes;
   }
   PendingWrite& last = file->writes.back();
@@ -85,8 +91,7 @@ std::optional<UnsentWrite> WriteBuffer::FindUnsentWrite(FileId file_id) const {
   const File& file = *files_.at(file_id);
   const PendingWrite& write = file.writes.front();
   // A write under a lock fails if the lock has been lost.
-  if (write.is_sealed || write.must_be_end || !write.fence.grants.empty() || !write.writer->result)
-    return std::nullopt;
+  if (write.is_sealed || !write.fence.grants.empty() || !write.writer->result) return std::nullopt;
   return UnsentWrite{file.revision, write.offset, write.bytes, file.write_time};
 }
 
@@ -116,19 +121,13 @@ Task<> WriteBuffer::ApplyWrites(FileId file_id, std::shared_ptr<File> file) {
     if (write.writer->result) {
       CallContext call(session_.cluster.tracer.calls);
       call.is_refused = file->finished_count < refused_count;
-      const WriteCondition condition{.size = write.must_be_end ? std::optional(write.offset) : std::nullopt};
-      Result<uint64_t> result =
-          co_await WriteConditionally(session_, {.user_id = write.user_id}, file_id, write.offset,
-                                      Buffer::Adopt(std::move(write.bytes)), write.fence, condition);
-      if (write.must_be_end && HasErrorCode(result, ECANCELED)) {
-        result = MakeError(
-            EIO,
-            "another mount has changed the size of file {} from {}, and a buffered write at that "
-            "offset by a caller that /proc does not show may have the flag RWF_APPEND: mount without "
-            "buffered_writes, or as root in the host's PID namespace",
-            file_id, write.offset);
+      const Result<uint64_t> result =
+          co_await Write(session_, {.user_id = write.user_id}, file_id, write.offset,
+                         Buffer::Adopt(std::move(write.bytes)), write.fence);
+      if (!result) {
+        write.writer->result = tl::unexpected(result.error());
+        if (result.error().code != ESTALE) failures_[file_id] = result.error().code;
       }
-      if (!result) write.writer->result = tl::unexpected(result.error());
       if (result) refused_count = 0;
       if (!result && call.is_refused) refused_count = file->finished_count + file->writes.size();
     }

@@ -17,6 +17,8 @@ namespace mendfs {
 // One open file description.
 struct BufferedWriter {
   FileId file_id = 0;
+  FileId project_id = 0;         // Of the file, at the open.
+  bool follows_failure = false;  // It was opened after a write to the file had failed.
   // The first failure. It is permanent, and the later writes of this writer are discarded.
   Result<> result;
 };
@@ -33,12 +35,12 @@ class WriteBuffer {
  public:
   explicit WriteBuffer(Session& session) : session_(session), write_finished_(session.scheduler) {}
 
+  // False if the write may fail for a lack of space or quota, which its caller should learn at once.
+  bool HasSpaceFor(const BufferedWriter& writer, size_t byte_count) const;
   // Copies `bytes` at once. The caller should then await WaitForSpace. Fails with an earlier write's error.
-  // With `must_be_end`, the write fails with EIO unless the file then ends at `offset`.
   // REQUIRES: at most kMaxAtomicBytes, and a Flush between writes under different locks.
   Result<> AddWrite(const std::shared_ptr<BufferedWriter>& writer, const Credentials& credentials,
-                    uint64_t offset, std::string_view bytes, const LockFence& fence,
-                    bool must_be_end = false);
+                    uint64_t offset, std::string_view bytes, const LockFence& fence);
   // A file waits only for its own writes, because another one's set may have no quorum.
   Task<> WaitForSpace(FileId file_id);
 
@@ -53,6 +55,11 @@ class WriteBuffer {
   // Empty unless the file has exactly one write, which is unconditional and has not been sealed.
   std::optional<UnsentWrite> FindUnsentWrite(FileId file_id) const;
 
+  // Fails with the error of a lost write, which outlives its descriptor, until ForgetFailure.
+  Result<> CheckNoWriteIsLost(FileId file_id) const;
+  // For a file that is being written again.
+  void ForgetFailure(FileId file_id) { failures_.erase(file_id); }
+
  private:
   struct PendingWrite {
     std::shared_ptr<BufferedWriter> writer;
@@ -61,7 +68,6 @@ class WriteBuffer {
     uint64_t offset = 0;
     std::string bytes;
     TimePoint deadline;
-    bool must_be_end = false;
     bool is_sealed = false;  // Takes no more bytes.
   };
 
@@ -81,6 +87,7 @@ class WriteBuffer {
 
   Session& session_;
   absl::flat_hash_map<FileId, std::shared_ptr<File>> files_;
+  absl::flat_hash_map<FileId, int> failures_;  // Error codes.
   size_t buffered_bytes_ = 0;
   uint64_t revision_count_ = 0;
   Signal write_finished_;

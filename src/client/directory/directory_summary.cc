@@ -16,6 +16,7 @@ namespace {
 WallTime ComputeOffset(const DirectorySummary& summary, Clock salt) {
   std::array<uint64_t, 2> words{salt};
   for (const ShardState& shard : summary.shards) words[1] += shard.weight;
+  for (const Clock clock : summary.late_change_clocks) words[1] += clock;
   return static_cast<WallTime>(HashBytes({reinterpret_cast<const char*>(words.data()), sizeof(words)}) %
                                kMaxTimeOffset);
 }
@@ -101,13 +102,16 @@ void ApplyDirectorySummary(Session& session, const Inode& directory, Attributes&
   session.shard_cache.MergeInto(attributes.file_id, summary);
   session.cluster.shown_stamp_clock = std::max(session.cluster.shown_stamp_clock, summary.latest_clock);
   const bool is_ordered = summary.latest_clock != 0;
-  const WallTime time = AddTimeOffset(summary.latest_time, is_ordered ? ComputeOffset(summary, 0) : 0);
+  const Clock latest_clock = std::max(summary.latest_clock, summary.late_stamp_clock);
+  const WallTime latest_time =
+      latest_clock > summary.latest_clock ? summary.late_stamp_time : summary.latest_time;
+  const WallTime time = AddTimeOffset(latest_time, is_ordered ? ComputeOffset(summary, 0) : 0);
   if (HasChangedNames(summary, directory)) attributes.modification_time = time;
   if (!is_ordered) {
     if (directory.change_clock == 0) attributes.change_time = std::max(attributes.change_time, time);
   } else {
-    const bool is_inode_later = directory.change_clock > summary.latest_clock;
-    attributes.change_time = AddTimeOffset(is_inode_later ? directory.change_time : summary.latest_time,
+    const bool is_inode_later = directory.change_clock > latest_clock;
+    attributes.change_time = AddTimeOffset(is_inode_later ? directory.change_time : latest_time,
                                            ComputeOffset(summary, directory.change_clock));
   }
 }

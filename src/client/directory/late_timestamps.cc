@@ -6,9 +6,13 @@
 #include "client/change_times.h"
 #include "client/directory/read_shards.h"
 #include "client/transaction/settle.h"
+#include "protocol/assigned_numbers.h"
 
 namespace mendfs {
 namespace {
+
+constexpr FeatureLevel kLateChangeLevel = kNextFeatureLevel;  // See DirectorySummary::late_change_clocks.
+constexpr size_t kMaxLateChangeCount = 16;
 
 Result<> MarkCommitted(const Key& entry_key, const Result<>& result) {
   if (result) return {};
@@ -46,6 +50,24 @@ Task<Result<>> RestampIfOvertaken(Session& session, const Key& entry_key, Clock 
   co_return co_await Restamp(session, entry_key);
 }
 
+// Changes the times that the directory's names give it, and not whether a set time holds. A new stamp of the
+// entry would override a time that is being set concurrently. A repetition changes nothing.
+Task<Result<>> RecordLateChange(Session& session, FileId directory_id, Clock clock) {
+  co_return co_await session.proposer.Update(MakeInodeKey(directory_id), [&](Proposal& proposal) -> Result<> {
+    const Inode* inode = proposal.GetValue().FindInode();
+    if (inode == nullptr || !IsEnabled(SafetyRule::kOvertakenChangeIsRestamped)) return {};
+    DirectorySummary summary = inode->summary.value_or(DirectorySummary{});
+    std::vector<Clock>& clocks = summary.late_change_clocks;
+    if (std::ranges::count(clocks, clock) > 0) return {};
+    if (clocks.size() >= kMaxLateChangeCount) clocks.erase(clocks.begin());
+    clocks.push_back(clock);
+    summary.late_stamp_clock = session.cluster.clock.Tick();
+    summary.late_stamp_time = session.scheduler.GetWallTime();
+    proposal.Modify().GetOrCreate<Inode>().summary = std::move(summary);
+    return {};
+  });
+}
+
 // Only the client knew whether a program has missed the change.
 Task<Result<>> RestampAbandonedChange(Session& session, const Key& entry_key, const Value& value,
                                       Clock clock) {
@@ -58,6 +80,8 @@ Task<Result<>> RestampAbandonedChange(Session& session, const Key& entry_key, co
   // A modification time that was set after the change must hold.
   if (inode != nullptr && inode->overridden_change_clock >= clock) co_return {};
   CountBranch(kAbandonedStampBranch);
+  if (session.cluster.IsFeatureLevelUsable(kLateChangeLevel))
+    co_return co_await RecordLateChange(session, GetFileId(entry_key), clock);
   co_return co_await Restamp(session, entry_key);
 }
 

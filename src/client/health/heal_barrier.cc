@@ -14,7 +14,8 @@ Task<Result<>> PassBarrier(ReplicaSet& set, size_t replica_index, HealStage stag
   co_return MakeError(EAGAIN);
 }
 
-// Returns the epoch if all three replicas vote in it.
+}  // namespace
+
 Task<Result<Epoch>> GetCommonEpoch(ReplicaSet& set) {
   const Epoch epoch = set.GetEpoch();
   Call call(set, PingRequest{});
@@ -29,8 +30,6 @@ Task<Result<Epoch>> GetCommonEpoch(ReplicaSet& set) {
   }
   co_return MakeError(EAGAIN);
 }
-
-}  // namespace
 
 Task<Result<>> PassHealBarriers(ReplicaSet& set) {
   CO_ASSIGN_OR_RETURN(const Epoch first_epoch, co_await GetCommonEpoch(set));

@@ -53,6 +53,7 @@ Link AnnounceLink(Session& session, Proposal& proposal, const LinkRequest& reque
     SetLabel(session, proposal, project_id);
   }
   inode.link_ids.push_back(link.id);
+  inode.awaits_first_link = false;
   proposal.Modify().intent = Intent{link.id, request.entry_key};
   return link;
 }

@@ -7,6 +7,7 @@
 #include "client/operations/link.h"
 #include "client/permissions.h"
 #include "client/projects/quota.h"
+#include "protocol/assigned_numbers.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -15,6 +16,7 @@ namespace {
 constexpr size_t kFirstAcceptChunkCount = 4;
 constexpr size_t kMaxConcurrentWrites = 8;
 constexpr int kMaxAttemptCount = 3;
+constexpr FeatureLevel kUnnamedUsageLevel = kNextFeatureLevel;  // See Inode::awaits_first_link.
 
 // Cuts the content into chunks of at most one blob.
 class ChunkReader {
@@ -93,6 +95,15 @@ Task<Result<>> WriteRemainingChunks(Session& session, ChunkReader& reader, FileI
   co_return {};
 }
 
+// Otherwise the file would count towards its project until the servers delete it.
+Task<> ReleaseUsage(Session& session, FileId file_id, const Error& write_error) {
+  if (write_error.code == EROFS) co_return;
+  std::ignore = co_await UpdateInode(session, file_id, [](Proposal& proposal, const Inode& inode) {
+    if (inode.awaits_first_link) ModifyInode(proposal).awaits_first_link = false;
+    return Result<>();
+  });
+}
+
 Task<Result<>> OpenDestination(Session& session, const Credentials& credentials, const Location& location,
                                LinkRequest& request) {
   request.read_time = session.scheduler.GetTime();
@@ -138,6 +149,8 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
                                           umask, session.scheduler.GetWallTime());
     if (copy != nullptr) CopyInodeAttributes(copy->attributes, ModifyInode(proposal));
     first.AddEdits(proposal);
+    ModifyInode(proposal).awaits_first_link =
+        !is_complete && project_id != 0 && session.cluster.IsFeatureLevelUsable(kUnnamedUsageLevel);
     if (is_complete) link = AnnounceLink(session, proposal, request);
     attributes = MakeAttributes(request.file_id, ModifyInode(proposal));
     return {};
@@ -156,7 +169,9 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
   CO_RETURN_IF_ERROR(
       MarkNotApplied(co_await session.file_ids.PlaceFile(GetSlot(request.entry_key), 1, store_file)));
   if (!is_complete) {
-    CO_RETURN_IF_ERROR(co_await WriteRemainingChunks(session, reader, request.file_id, chunk, copy));
+    const Result<> written = co_await WriteRemainingChunks(session, reader, request.file_id, chunk, copy);
+    if (!written && project_id != 0) co_await ReleaseUsage(session, request.file_id, written.error());
+    CO_RETURN_IF_ERROR(written);
     CO_ASSIGN_OR_RETURN(attributes, co_await GetAttributes(session, request.file_id));
     CO_RETURN_IF_ERROR(co_await link_permit.Acquire(kMaxConcurrentLinks));
   }

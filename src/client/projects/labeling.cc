@@ -9,6 +9,7 @@
 #include "client/directory/read_directory.h"
 #include "client/projects/membership.h"
 #include "client/projects/settings.h"
+#include "client/transaction/entries.h"
 
 namespace mendfs {
 namespace {
@@ -69,8 +70,26 @@ class TreeLabeler {
     co_return HasErrorCode(result, ESTALE) ? Result<>() : result;
   }
 
-  Task<Result<>> AddFile(FileId file_id) {
-    CO_RETURN_IF_ERROR(co_await LabelFile(session_, file_id, project_id_));
+  Task<Result<>> AddFile(FileId file_id, Key entry_key) {
+    std::optional<Link> link;
+    bool needs_link = false;
+    const auto label = [&](Proposal& proposal, const Inode& inode) -> Result<> {
+      if (inode.project_id == project_id_ && inode.foreign_links.empty()) return {};
+      needs_link = inode.CountNames() > 1 && !link;
+      if (needs_link) return {};
+      RETURN_IF_ERROR(proposal.RequireSpace(SpaceNeed::kInPlaceChange));
+      SetLabelOfLink(session_, proposal, link.value_or(Link()).id, project_id_);
+      return {};
+    };
+    Result<> result = co_await UpdateInode(session_, file_id, label);
+    if (result && needs_link) {
+      CO_ASSIGN_OR_RETURN(link, co_await ResolveEntry(session_, entry_key, {}));
+      // The name may have moved to a directory that has been listed.
+      const bool is_linked = link && link->file_id == file_id;
+      result = co_await (is_linked ? UpdateInode(session_, file_id, label)
+                                   : LabelFile(session_, file_id, project_id_));
+    }
+    if (!HasErrorCode(result, ESTALE)) CO_RETURN_IF_ERROR(result);
     if (count_file_) count_file_();
     co_return {};
   }
@@ -105,7 +124,8 @@ class TreeLabeler {
         if (S_ISDIR(entry.type) ? labels_files || directory_ids_.contains(entry.file_id) : !labels_files)
           continue;
         co_await labels.WaitUntilBelow(kMaxConcurrentLabels);
-        labels.Spawn(labels_files ? AddFile(entry.file_id) : AddDirectory(entry.file_id));
+        labels.Spawn(labels_files ? AddFile(entry.file_id, MakeEntryKey(directory_id, entry.name))
+                                  : AddDirectory(entry.file_id));
       }
     }
     co_return {};

@@ -1,9 +1,18 @@
 #include "client/projects/membership.h"
 
+#include <algorithm>
+#include <map>
+
 #include "client/projects/settings.h"
+#include "protocol/assigned_numbers.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
+namespace {
+
+constexpr FeatureLevel kForeignLinksLevel = kNextFeatureLevel;  // See Inode::foreign_links.
+
+}  // namespace
 
 Task<Result<FileId>> FindEnclosingProject(Session& session, FileId directory_id) {
   for (absl::flat_hash_set<FileId> visited_ids; visited_ids.insert(directory_id).second;) {
@@ -20,6 +29,42 @@ void SetLabel(Session& session, Proposal& proposal, FileId project_id) {
   Inode& inode = ModifyInode(proposal);
   inode.project_id = project_id;
   inode.project_clock = session.cluster.clock.Tick();
+  inode.foreign_links.clear();
+}
+
+void SetLabelOfLink(Session& session, Proposal& proposal, OperationId link_id, FileId project_id) {
+  const Inode& inode = *proposal.GetValue().FindInode();
+  if (inode.CountNames() <= 1 || !session.cluster.IsFeatureLevelUsable(kForeignLinksLevel)) {
+    SetLabel(session, proposal, project_id);
+    return;
+  }
+  std::map<OperationId, FileId> labels;
+  for (const OperationId id : inode.link_ids) labels[id] = inode.project_id;
+  for (const LinkLabel& foreign : inode.foreign_links) {
+    if (labels.contains(foreign.link_id)) labels[foreign.link_id] = foreign.project_id;
+  }
+  for (const OperationId id : inode.trash_link_ids) labels.erase(id);
+  if (!labels.contains(link_id) || (labels[link_id] == project_id && inode.project_id == project_id)) return;
+  labels[link_id] = project_id;
+  // A name outside all projects does not take the file out of the project of another name.
+  const auto labeled = std::ranges::find_if(labels, [](const auto& label) { return label.second != 0; });
+  SetLabel(session, proposal, project_id != 0 || labeled == labels.end() ? project_id : labeled->second);
+  Inode& changed = ModifyInode(proposal);
+  changed.foreign_links.clear();
+  for (const auto& [id, label] : labels) {
+    if (label != changed.project_id) changed.foreign_links.push_back({id, label});
+  }
+}
+
+void FollowRemainingLinks(Session& session, Inode& inode) {
+  std::erase_if(inode.foreign_links, [&](const LinkLabel& foreign) {
+    return std::ranges::count(inode.link_ids, foreign.link_id) == 0;
+  });
+  if (inode.foreign_links.empty() || inode.foreign_links.size() < inode.CountNames()) return;
+  inode.project_id = std::ranges::max(inode.foreign_links, {}, &LinkLabel::project_id).project_id;
+  inode.project_clock = session.cluster.clock.Tick();
+  std::erase_if(inode.foreign_links,
+                [&](const LinkLabel& foreign) { return foreign.project_id == inode.project_id; });
 }
 
 Task<Result<FileId>> CheckRenameWithinProject(Session& session, LabeledDirectory source,

@@ -19,6 +19,10 @@ Task<Result<FileId>> FindEnclosingProject(Session& session, FileId directory_id)
 
 // Does nothing if the inode has that label.
 void SetLabel(Session& session, Proposal& proposal, FileId project_id);
+// The same for one name of the file, and records the projects of its other names.
+void SetLabelOfLink(Session& session, Proposal& proposal, OperationId link_id, FileId project_id);
+// Follows the removal of a link. A file leaves a project with its last name there.
+void FollowRemainingLinks(Session& session, Inode& inode);
 
 // Returns the label of the renamed file at its destination. Fails with EXDEV if it would leave its project.
 Task<Result<FileId>> CheckRenameWithinProject(Session& session, LabeledDirectory source,

@@ -32,6 +32,7 @@ struct CachedProject {
   QuotaAllowance allowance;
   QuotaAllowance measured_allowance;
   TimePoint measurement_time = TimePoint::min();
+  bool is_measurement_exact = false;  // Otherwise `measured_allowance` may be too low.
   bool is_measuring = false;
   QuotaAllowance concurrent_charges;  // Admitted during the running measurement, which may omit them.
   Result<> measurement_result;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/saturating.h"
 #include "base/test_hooks.h"
@@ -38,14 +39,15 @@ Task<Result<QuotaAllowance>> FetchAllowance(Session& session, QuotaCharge charge
   if (HasErrorCode(usage.result, EAGAIN))
     co_return MakeError(EBUSY, "the project's quota cannot be checked: {}", usage.result.error().message);
   const UsageCounts counts = usage.SumProject(charge.project_id);
-  co_return QuotaAllowance{static_cast<int64_t>(SubtractSaturating(
-                               project.settings.max_bytes, counts.used_bytes + charge.uncounted_bytes)),
-                           static_cast<int64_t>(SubtractSaturating(
-                               project.settings.max_files, CountQuotaFiles(counts) + new_file_count))};
+  co_return QuotaAllowance{
+      static_cast<int64_t>(SubtractSaturating(project.settings.max_bytes, counts.used_bytes)),
+      static_cast<int64_t>(
+          SubtractSaturating(project.settings.max_files, CountQuotaFiles(counts) + new_file_count))};
 }
 
-bool HasReachedLimit(const ProjectSettings& settings, const QuotaAllowance& allowance) {
-  return (settings.max_bytes != 0 && allowance.byte_count == 0) ||
+bool HasReachedLimit(const ProjectSettings& settings, const QuotaAllowance& allowance,
+                     const QuotaCharge& charge) {
+  return (settings.max_bytes != 0 && std::cmp_less_equal(allowance.byte_count, charge.uncounted_bytes)) ||
          (settings.max_files != 0 && allowance.file_count == 0);
 }
 
@@ -56,10 +58,11 @@ Task<> MeasureAllowance(Session& session, QuotaCharge charge, CachedProject& pro
   project.concurrent_charges = {};
   Result<QuotaAllowance> allowance =
       co_await FetchAllowance(session, charge, project, UsageAccuracy::kUpperBound);
-  if (allowance && HasReachedLimit(project.settings, *allowance))
-    allowance = co_await FetchAllowance(session, charge, project, UsageAccuracy::kCurrent);
+  const bool is_exact = allowance && HasReachedLimit(project.settings, *allowance, charge);
+  if (is_exact) allowance = co_await FetchAllowance(session, charge, project, UsageAccuracy::kCurrent);
   if (allowance) {
     project.measured_allowance = *allowance;
+    project.is_measurement_exact = is_exact;
     project.allowance = {allowance->byte_count - project.concurrent_charges.byte_count,
                          allowance->file_count - project.concurrent_charges.file_count};
     project.measurement_time = session.scheduler.GetTime();
@@ -77,14 +80,16 @@ Result<> ChargeProject(Session& session, CachedProject& project, const QuotaChar
   const bool charges_files = charge.file_count != 0 && settings.max_files != 0;
   // Refusals that follow each other share a measurement.
   const bool is_measured =
+      project.is_measurement_exact &&
       project.measurement_time > session.scheduler.GetTime() - session.cluster.timing.lease_duration / 4;
   if (charges_bytes &&
-      (settings.available_bytes == 0 || (is_measured && project.measured_allowance.byte_count == 0)))
+      (settings.available_bytes == 0 ||
+       (is_measured && std::cmp_less_equal(project.measured_allowance.byte_count, charge.uncounted_bytes))))
     return MakeQuotaError(settings, /*is_about_bytes=*/true);
   if (charges_files &&
       (settings.available_files == 0 || (is_measured && project.measured_allowance.file_count == 0)))
     return MakeQuotaError(settings, /*is_about_bytes=*/false);
-  if ((charges_bytes && project.allowance.byte_count <= 0) ||
+  if ((charges_bytes && std::cmp_less_equal(project.allowance.byte_count, charge.uncounted_bytes)) ||
       (charges_files && project.allowance.file_count <= 0))
     return MakeError(kNeedsQuotaCheck);
   const int64_t byte_count = charges_bytes ? static_cast<int64_t>(std::min(charge.byte_count, kMaxQuota)) : 0;
@@ -111,7 +116,7 @@ QuotaCharge MakeWriteCharge(const Inode& inode, ByteRange range) {
   const uint64_t begin = allocated_bytes == inode.size ? std::max(range.begin, inode.size) : range.begin;
   return {.project_id = inode.project_id,
           .byte_count = SubtractSaturating(range.end, begin),
-          .uncounted_bytes = inode.CountNames() == 0 ? allocated_bytes : 0};
+          .uncounted_bytes = inode.CountNames() == 0 && !inode.awaits_first_link ? allocated_bytes : 0};
 }
 
 Result<> TryChargeQuota(Session& session, const QuotaCharge& charge) {
@@ -125,6 +130,14 @@ Result<> TryChargeQuota(Session& session, const QuotaCharge& charge) {
   if (!expired->second.is_refreshing)
     session.background_tasks.Spawn(RefreshProject(session, charge.project_id, expired->second));
   return {};
+}
+
+bool IsQuotaKnownToAdmit(Session& session, FileId project_id, uint64_t byte_count) {
+  if (project_id == 0) return true;
+  const auto project = session.projects->projects.find(project_id);
+  return project != session.projects->projects.end() &&
+         (project->second.settings.max_bytes == 0 ||
+          std::cmp_greater(project->second.allowance.byte_count, byte_count));
 }
 
 Task<Result<>> ChargeQuota(Session& session, QuotaCharge charge) {

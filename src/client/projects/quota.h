@@ -13,7 +13,7 @@ struct QuotaCharge {
   FileId project_id = 0;
   uint64_t byte_count = 0;
   uint64_t file_count = 0;
-  uint64_t uncounted_bytes = 0;  // Of a file without a name, which the usage omits.
+  uint64_t uncounted_bytes = 0;  // Of a removed file, which limit only its own writes.
 };
 
 // The charge of a write to `range`. An overwrite in a file without holes has none.
@@ -24,6 +24,9 @@ Result<> TryChargeQuota(Session& session, const QuotaCharge& charge);
 // The same, but waits instead of failing with kNeedsQuotaCheck. Fails with EBUSY if a set with a quorum has
 // no current counts within Timing::operation_timeout.
 Task<Result<>> ChargeQuota(Session& session, QuotaCharge charge);
+
+// Whether that many bytes would be admitted without a request, by the latest known settings.
+bool IsQuotaKnownToAdmit(Session& session, FileId project_id, uint64_t byte_count);
 
 // Charges nothing, and fails with EDQUOT if less than `byte_count` is left.
 Task<Result<>> CheckQuotaHasBytes(Session& session, FileId project_id, uint64_t byte_count);

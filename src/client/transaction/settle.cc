@@ -10,6 +10,7 @@
 #include "client/change_times.h"
 #include "client/health/pending_repair.h"
 #include "client/projects/late_labels.h"
+#include "client/projects/membership.h"
 #include "client/transaction/materialize.h"
 #include "client/transaction/move_lock.h"
 #include "rpc/retry.h"
@@ -138,6 +139,7 @@ void EraseLink(Session& session, Proposal& proposal, const Link& link, const Rec
   std::erase_if(inode.link_ids, is_removed);
   std::erase_if(inode.trash_link_ids, is_removed);
   AdvanceChangeTime(session, inode, receipt);
+  FollowRemainingLinks(session, inode);
 }
 
 Task<Result<>> RemoveLink(Session& session, Key commit_key, Receipt receipt) {

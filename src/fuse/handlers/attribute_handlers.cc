@@ -172,6 +172,7 @@ Task<Result<Attributes>> ApplyChanges(Request& request, NodeId node_id, Attribut
                            "a truncation to that size may be the rollback of a failed write"));
   }
   CO_RETURN_IF_ERROR(result);
+  if (changes.size == 0) request.adapter.write_buffer.ForgetFailure(file_id);
   co_await RecordTruncation(request.adapter, node_id);
   if (const auto writers = request.GetNode(node_id).writers.lock())
     writers->size_history.RecordTruncation(attributes.size, request.adapter.scheduler.GetTime());

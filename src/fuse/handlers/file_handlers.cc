@@ -100,14 +100,17 @@ Result<> CheckNoOtherOpenNode(const Request& request, NodeId node_id) {
 
 // Returns the fields of the reply. No release follows a reply that fails.
 fuse_file_info AddOpenFile(const Request& request, NodeId node_id, const fuse_file_info& info,
-                           ExecutableUse executable_use, ContentVersion version = {}) {
+                           ExecutableUse executable_use, FileId project_id, ContentVersion version = {}) {
   const FileId file_id = request.GetFileId(node_id);
   OpenFile file{.file_id = file_id,
                 .opener_thread_id = static_cast<pid_t>(request.GetThreadId()),
                 .opened_version = version,
                 .keep_open = request.session.KeepOpen(file_id),
                 .executable_use = std::move(executable_use)};
-  if (request.adapter.buffers_writes) file.writer = std::make_shared<BufferedWriter>(file_id);
+  if (request.adapter.buffers_writes) {
+    const bool follows_failure = !request.adapter.write_buffer.CheckNoWriteIsLost(file_id);
+    file.writer = std::make_shared<BufferedWriter>(file_id, project_id, follows_failure);
+  }
   if (HasFlag(info, O_ACCMODE)) {
     std::weak_ptr<WriterState>& writers = request.GetNode(node_id).writers;
     file.writers = writers.expired() ? std::make_shared<WriterState>() : writers.lock();
@@ -172,8 +175,8 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
   if (node.IsDetached()) co_return MakeError(ESTALE);  // The kernel looks the name up again.
   CO_RETURN_IF_ERROR(CheckNoOtherOpenNode(request, node_id));
   CO_ASSIGN_OR_RETURN(const bool is_cached, TryAddCachedHandle(request, node_id, *info, snapshot));
-  fuse_file_info reply =
-      AddOpenFile(request, node_id, *info, std::move(executable_use), GetContentVersion(*inode));
+  fuse_file_info reply = AddOpenFile(request, node_id, *info, std::move(executable_use), inode->project_id,
+                                     GetContentVersion(*inode));
   reply.keep_cache = node.has_unleased_pages ? 0 : 1;
   reply.direct_io = is_cached ? 0 : 1;
   if (fuse_reply_open(request.handle, &reply) != 0) RemoveOpenFile(request.adapter, node_id, reply.fh);
@@ -186,6 +189,15 @@ void DispatchOpen(fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* info) {
   } else {
     DispatchRequest<HandleOpen, RequestKind::kRead>(handle, node_id, info);
   }
+}
+
+// Needs no request for a new file.
+Task<FileId> FindProjectOfWriter(const Request& request, FileId file_id) {
+  if (!request.adapter.buffers_writes) co_return 0;
+  const auto creation = request.session.local_creations.find(file_id);
+  if (creation != request.session.local_creations.end()) co_return creation->second.creation.inode.project_id;
+  const Result<InodePointer> inode = co_await ReadInode(request.session, file_id);
+  co_return inode ? (*inode)->project_id : 0;
 }
 
 Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
@@ -208,6 +220,7 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
     co_return {};
   }
   CO_RETURN_IF_ERROR(attributes);
+  const FileId project_id = co_await FindProjectOfWriter(request, attributes->file_id);
   CO_RETURN_IF_ERROR(co_await OutdatePinnedNodes(request.adapter, attributes->file_id));
   const std::optional<NodeId> open_id = request.adapter.nodes.FindOpenNode(attributes->file_id);
   if (open_id) request.adapter.nodes.KeepNode(*open_id);
@@ -216,7 +229,7 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
   if (request.GetThreadId() != LeaseExport::kUnknownThreadId)
     request.GetThreadHistory().created_file = *attributes;
   const fuse_entry_param entry = ConvertToEntry(node_id, *attributes);
-  const fuse_file_info reply = AddOpenFile(request, node_id, *info, std::move(executable_use));
+  const fuse_file_info reply = AddOpenFile(request, node_id, *info, std::move(executable_use), project_id);
   request.GetNode(node_id).created_parent_id = parent;
   RecordFileName(request.GetNode(node_id), location.name);
   if (fuse_reply_create(request.handle, &entry, &reply) != 0) {

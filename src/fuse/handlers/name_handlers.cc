@@ -1,9 +1,12 @@
 // Requests that look up, add, remove or move a name.
 #include <cstdio>
+#include <fstream>
 #include <string>
 #include <utility>
 
+#include "client/inodes.h"
 #include "client/operations.h"
+#include "client/permissions.h"
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
@@ -149,6 +152,7 @@ Task<Result<>> HandleLookup(Request& request, fuse_ino_t parent, std::string nam
   request.call.queue_duration = GetCallAge(request, parent);
   RecordLookupAfterProbe(request);
   if (!co_await CheckRenameCycle(request, previous_lookup, found.location)) co_return {};
+  if (co_await HasLeftMountRoot(request, parent)) co_return ReplyStale(request);
   const Location location{request.GetFileId(parent), std::move(name)};
   Result<Attributes> attributes = co_await LookUpAfterWrites(request, location, found.link_id);
   RecordTargetLookup(request, found.location);
@@ -209,8 +213,28 @@ Task<Result<>> HandleSymlink(Request& request, fuse_ino_t parent, const char* na
   return CreateAndReply(request, parent, name, {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target});
 }
 
+// A new name publishes the file, also for a program that has ignored the error of close.
+Task<Result<>> WaitForPublishedContent(Adapter& adapter, NodeId node_id) {
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(file_id));
+  CO_RETURN_IF_ERROR(adapter.write_buffer.CheckNoWriteIsLost(file_id));
+  co_return co_await WaitForPublishedPages(adapter, node_id);
+}
+
+// The kernel has applied fs.protected_hardlinks to root instead of the squashed caller.
+Task<Result<>> CheckSquashedLink(const Request& request, FileId file_id) {
+  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(request.session, file_id));
+  const bool is_safe_source = S_ISREG(inode->mode) && (inode->mode & S_ISUID) == 0 &&
+                              (inode->mode & (S_ISGID | S_IXGRP)) != (S_ISGID | S_IXGRP) &&
+                              CheckPermission(request.credentials, *inode, R_OK | W_OK);
+  if (inode->user_id == request.credentials.user_id || is_safe_source) co_return {};
+  co_return MakeResult(std::ifstream("/proc/sys/fs/protected_hardlinks").get() == '0' ? 0 : EPERM);
+}
+
 Task<Result<>> HandleLink(Request& request, fuse_ino_t node_id, fuse_ino_t parent, std::string name) {
-  CO_RETURN_IF_ERROR(co_await WaitForPublishedPages(request.adapter, node_id));
+  if (request.caller.IsSquashed())
+    CO_RETURN_IF_ERROR(co_await CheckSquashedLink(request, request.GetFileId(node_id)));
+  CO_RETURN_IF_ERROR(co_await WaitForPublishedContent(request.adapter, node_id));
   request.caller.AddCheckedNode(parent);
   const Location location{request.GetFileId(parent), std::move(name)};
   CO_ASSIGN_OR_RETURN(
@@ -260,7 +284,7 @@ Task<Result<>> HandleRename(Request& request, fuse_ino_t source_parent, std::str
   const NodeLocation origin{source_parent, source_name};
   const NodeLocation target{destination_parent, destination_name};
   const NodeLink moved_link = FindKernelLink(request, origin);
-  CO_RETURN_IF_ERROR(co_await WaitForPublishedPages(request.adapter, moved_link.node_id));
+  CO_RETURN_IF_ERROR(co_await WaitForPublishedContent(request.adapter, moved_link.node_id));
   request.caller.AddCheckedNode(destination_parent);
   request.caller.AddCheckedEntry(origin);
   request.caller.AddCheckedEntry(target);

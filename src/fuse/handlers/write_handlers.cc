@@ -168,16 +168,14 @@ Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, W
   if (target.must_be_end &&
       !(writers.size_history.IsAtMost(target.offset) && IsInWriteWithoutFlags(request.GetThreadId())))
     mode = (co_await ReadWriteMode(request, node_id, target)).value_or(WriteMode::kUnknown);
-  const SizeBounds sizes = GetKernelSizes(request.GetNode(node_id));
-  // Both modes give the same result at the end of the file.
-  const bool must_be_end =
-      mode == WriteMode::kUnknown && sizes.min == target.offset && sizes.max == target.offset;
-  if ((mode != WriteMode::kAtOffset && !must_be_end) || !MayBufferWrite(request, node_id, info))
-    co_return co_await WriteAndReply(request, node_id, info, target, std::move(bytes));
   WriteBuffer& buffer = request.adapter.write_buffer;
-  CO_RETURN_IF_ERROR(buffer.AddWrite(request.adapter.open_files.Get(info->fh).writer, request.credentials,
-                                     target.offset, bytes.GetView(), MakeLockFence(request, node_id, info),
-                                     must_be_end));
+  const std::shared_ptr<BufferedWriter> writer = request.adapter.open_files.Get(info->fh).writer;
+  // A write of an unknown mode is refused if another mount has changed the size, so its caller must wait.
+  if (mode != WriteMode::kAtOffset || !MayBufferWrite(request, node_id, info) ||
+      !buffer.HasSpaceFor(*writer, bytes.GetSize()))
+    co_return co_await WriteAndReply(request, node_id, info, target, std::move(bytes));
+  CO_RETURN_IF_ERROR(buffer.AddWrite(writer, request.credentials, target.offset, bytes.GetView(),
+                                     MakeLockFence(request, node_id, info)));
   writers.buffering_thread_id = request.GetThreadId();
   co_await buffer.WaitForSpace(request.GetFileId(node_id));
   ReplyWrite(request, node_id, target, bytes.GetSize());
@@ -185,6 +183,9 @@ Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, W
 }
 
 Task<Result<>> StartWrite(Request& request, NodeId node_id, FileInfo info, WriteTarget target, Buffer bytes) {
+  const std::shared_ptr<BufferedWriter>& writer = request.adapter.open_files.Get(info->fh).writer;
+  if (writer != nullptr && std::exchange(writer->follows_failure, false))
+    request.adapter.write_buffer.ForgetFailure(writer->file_id);
   const auto write = MayBufferWrite(request, node_id, info) ? BufferAndReply : WriteAndReply;
   return write(request, node_id, info, target, std::move(bytes));
 }

@@ -23,9 +23,12 @@ struct ValueTraits {
   bool has_locks = false;
   bool is_directory = false;  // The inode of a directory, or an entry that links to one.
   bool is_in_trash = false;   // An inode whose links are all in the trash.
+  bool awaits_first_link = false;
   uint32_t user_id = 0;
   FileId project_id = 0;
-  uint64_t file_bytes = 0;
+  uint64_t file_bytes =
+      0;  // What a repair may have to copy. Stored counters sum it, so its formula is fixed.
+  uint64_t used_bytes = 0;  // Towards its project.
   uint64_t map_generation = 0;
   FileId intent_directory_id = 0;  // Of the intent's commit key.
   Clock entry_clock = 0;

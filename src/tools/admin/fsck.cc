@@ -168,8 +168,9 @@ class Pass {
     const Result<std::set<BlobId>> referenced_ids = co_await ListReferencedBlobs(key, *value);
     if (!referenced_ids) report("a page of the extent map is unreadable");
     if (referenced_ids) findings_.report.blob_count += referenced_ids->size();
-    if (const Inode* inode = value->FindInode())
-      co_await CheckForLostData(key, newest.version, *inode, content, referenced_ids);
+    const Inode* inode = value->FindInode();
+    if (inode != nullptr && co_await CheckForLostData(key, *inode, content, referenced_ids))
+      findings_.AddConfirmed(key, "no server has all of the file's data");
     const auto has_record = [](const ReplicaContent& replica) { return replica.record.version.HasRecord(); };
     // The other two may have deleted the record and dropped its tombstone.
     if (!value->IsTombstone() && std::ranges::count_if(content, has_record) == 1) {
@@ -185,18 +186,23 @@ class Pass {
     }
   }
 
-  Task<> CheckForLostData(const Key& key, const Version& version, const Inode& inode,
-                          const SetContent& content, const Result<std::set<BlobId>>& referenced_ids) {
+  // The record's version changes with each append and each round of a move, so a loss is confirmed by its
+  // blob. Returns true if there is one.
+  Task<bool> CheckForLostData(const Key& key, const Inode& inode, const SetContent& content,
+                              const Result<std::set<BlobId>>& referenced_ids) {
     const auto get_blob_size = [&](const BlobId& id) {
       uint32_t size = 0;
       for (const ReplicaContent& replica : content) size = std::max(size, replica.GetBlobSize(id));
-      return size;
+      const bool is_lost =
+          size < id.size && findings_.Confirm(key, HashBytes(Encode(id.GetIdentity())) + size, "lost data");
+      return is_lost ? size : id.size;
     };
     const auto has_blob = [&](const BlobId& id) { return get_blob_size(id) >= id.size; };
-    if (referenced_ids && std::ranges::all_of(*referenced_ids, has_blob)) co_return;
+    if (referenced_ids && std::ranges::all_of(*referenced_ids, has_blob)) co_return false;
     std::vector<ByteRange> ranges = co_await ListLostRanges(session_, key, inode, get_blob_size);
-    if (!ranges.empty() && findings_.Confirm(key, HashVersion(version), "lost data"))
-      findings_.report.damaged_files.push_back({GetFileId(key), std::move(ranges)});
+    if (ranges.empty()) co_return false;
+    findings_.report.damaged_files.push_back({GetFileId(key), std::move(ranges)});
+    co_return true;
   }
 
   void CountValue(const Version& version, const Value& value) {

@@ -26,7 +26,10 @@ class FsckFindings {
   }
 
   void Add(const Key& key, uint64_t state_hash, std::string description) {
-    if (!Confirm(key, state_hash, description)) return;
+    if (Confirm(key, state_hash, description)) AddConfirmed(key, std::move(description));
+  }
+
+  void AddConfirmed(const Key& key, std::string description) {
     ++report.problem_count;
     if (report.problems.size() < kMaxListedCount) report.problems.push_back({key, std::move(description)});
   }

@@ -57,14 +57,16 @@ void UsageChecker::AddInode(size_t set_index, FileId file_id, const Version& ver
   if (inode.project_id == 0) return;
   Project& project = projects_[inode.project_id];
   project.state_hash += HashVersion(version);
-  if (inode.link_ids.empty()) return;
+  if (inode.link_ids.empty() && !inode.awaits_first_link) return;
   if (IsProjectRoot(file_id, inode)) {
-    project.is_labeling =
-        DecodeProjectSettings(inode.project_settings).value_or(ProjectSettings{}).is_labeling;
+    const ProjectSettings settings =
+        DecodeProjectSettings(inode.project_settings).value_or(ProjectSettings{});
+    project.is_labeling = settings.is_labeling;
+    project.trash_directory_id = settings.trash_directory_id;
   }
   if (!is_directory && name_count == 1) ++project.single_name_count;
-  const CountedInode counted{IsProjectRoot(file_id, inode), is_directory, name_count == 0,
-                             inode.GetAllocatedBytes()};
+  const CountedInode counted{IsProjectRoot(file_id, inode), is_directory,
+                             name_count == 0 && !inode.link_ids.empty(), inode.GetAllocatedBytes()};
   project.counts_by_set[set_index][inode.user_id].Add(counted.GetCounts());
 }
 
@@ -120,11 +122,23 @@ void UsageChecker::CheckLabels(FsckFindings& findings) const {
   }
 }
 
+void UsageChecker::CheckRegistry(FsckFindings& findings) const {
+  for (const auto& [project_id, project] : projects_) {
+    if (project.trash_directory_id == 0) continue;
+    const auto trash = directories_.find(project.trash_directory_id);
+    if (registry_id_ != 0 && trash != directories_.end() && trash->second.parent_id == registry_id_) continue;
+    findings.Add(MakeInodeKey(project_id), project.trash_directory_id,
+                 "this project is not registered, so its quota and trash do not work; run `mendfs repair`");
+  }
+}
+
 Task<Result<>> UsageChecker::ReportProblems(Session& session, FsckFindings& findings) {
+  CheckRegistry(findings);
   if (registry_id_ == 0) co_return {};
   if (!has_unfinished_removal_) CheckLabels(findings);
   TaskGroup checks(session.scheduler);
   for (const size_t set_index : session.cluster.map.ListRemainingSetIndexes()) {
+    if (!session.cluster.IsSetInUse(set_index)) continue;
     for (size_t index = 0; index < kReplicaCount; ++index)
       checks.Spawn(CheckReplica(session.cluster.GetSet(set_index), index, findings));
   }

@@ -24,6 +24,7 @@ class UsageChecker {
   struct Project {
     uint64_t state_hash = 0;  // Of its inodes, orphans included.
     bool is_labeling = false;
+    FileId trash_directory_id = 0;
     std::map<size_t, CountsByUser> counts_by_set;
     uint64_t single_name_count = 0;  // Of its files with one name.
   };
@@ -39,6 +40,7 @@ class UsageChecker {
   Task<Result<>> CheckReplica(ReplicaSet& set, size_t replica_index, FsckFindings& findings);
   bool IsLabeling(FileId project_id) const;
   void CheckLabels(FsckFindings& findings) const;
+  void CheckRegistry(FsckFindings& findings) const;
 
   FileId registry_id_ = 0;
   std::map<FileId, Project> projects_;

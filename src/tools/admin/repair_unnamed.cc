@@ -15,6 +15,7 @@
 #include "tools/admin/directory_cycles.h"
 #include "tools/admin/link_balance.h"
 #include "tools/admin/repair_keys.h"
+#include "tools/admin/repair_projects.h"
 #include "tools/admin/tree_repairs.h"
 
 namespace mendfs {
@@ -49,6 +50,8 @@ class UnnamedFileRepair {
     if (lost_directory_id_) co_return true;
     CO_ASSIGN_OR_RETURN(const bool has_changed, co_await RepairSkippedNames());
     if (has_changed) co_return true;
+    for (const FileId project_id : project_ids_)
+      CO_RETURN_IF_ERROR(co_await RepairRegistration(session_, options_, project_id));
     CO_RETURN_IF_ERROR(co_await SearchUndecidedNames());
     if (!undecided_ids_.empty()) {
       co_return MakeError(EBUSY,
@@ -180,6 +183,7 @@ class UnnamedFileRepair {
     if (inode != nullptr) balance_.AddInode(GetFileId(key), *inode);
     if (inode != nullptr && S_ISDIR(inode->mode) && !inode->link_ids.empty())
       linked_directory_ids_.insert(GetFileId(key));
+    if (inode != nullptr && !inode->project_settings.empty()) project_ids_.push_back(GetFileId(key));
     const std::optional<Link>& link = value.GetEntry().link;
     if (link) balance_.AddEntry(*link);
     if (link && link->IsDirectory()) cycles_.AddEntry(key, *link);
@@ -240,20 +244,31 @@ class UnnamedFileRepair {
     std::vector<OperationId> lost_ids = inode->link_ids;
     std::erase_if(lost_ids, [&](OperationId id) { return suspect.link_ids.contains(id); });
     if (lost_ids.empty() || (S_ISDIR(inode->mode) && !suspect.link_ids.empty())) co_return {};
-    const bool has_name = lost_ids.size() < inode->link_ids.size();
-    if (!co_await ReportProblem(options_, has_name ? FormatKey(key) : FormatLostPath(file_id),
-                                has_name ? "the file counts a name that is lost" : "its name is lost"))
+    co_return co_await RepairLostLinks(file_id, *inode, std::move(lost_ids));
+  }
+
+  // A link in the trash expires, so it does not replace a lost name.
+  Task<Result<>> RepairLostLinks(FileId file_id, const Inode& inode, std::vector<OperationId> lost_ids) {
+    const Key key = MakeInodeKey(file_id);
+    const auto in_trash = [&](OperationId id) { return std::ranges::count(inode.trash_link_ids, id) > 0; };
+    const size_t lost_name_count = std::ranges::partition(lost_ids, in_trash).size();
+    const bool needs_name = lost_ids.size() == inode.link_ids.size() ||
+                            (lost_name_count > 0 && lost_name_count == inode.CountNames());
+    if (!co_await ReportProblem(options_, needs_name ? FormatLostPath(file_id) : FormatKey(key),
+                                needs_name ? "its name is lost" : "the file counts a name that is lost"))
       co_return {};
-    if (!has_name) {
-      CO_RETURN_IF_ERROR(co_await AddName({file_id, lost_ids.back(), inode->mode & S_IFMT}));
+    std::optional<OperationId> named_id;
+    if (needs_name) {
+      named_id = lost_ids.back();
       lost_ids.pop_back();
+      CO_RETURN_IF_ERROR(co_await AddName({file_id, *named_id, inode.mode & S_IFMT}));
     }
-    if (lost_ids.empty() && inode->trash_link_ids.empty()) co_return {};
+    if (lost_ids.empty() && inode.trash_link_ids.empty()) co_return {};
     co_return co_await session_.proposer.Update(key, [&](Proposal& proposal) -> Result<> {
       if (proposal.GetValue().FindInode() == nullptr) return {};
       auto& changed = proposal.Modify().GetOrCreate<Inode>();
       for (const OperationId id : lost_ids) changed.EraseLinkId(id);
-      if (!has_name) changed.trash_link_ids.clear();
+      if (named_id) std::erase(changed.trash_link_ids, *named_id);
       return {};
     });
   }
@@ -336,6 +351,7 @@ class UnnamedFileRepair {
   absl::flat_hash_set<FileId> linked_directory_ids_;
   std::map<FileId, Suspect> suspects_;
   std::vector<FileId> undecided_ids_;
+  std::vector<FileId> project_ids_;
   std::optional<FileId> lost_directory_id_;
 };
 

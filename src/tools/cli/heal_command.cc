@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "client/layout/layout_register.h"
 #include "tools/admin/health.h"
 #include "tools/admin/reports.h"
 #include "tools/admin/wait_for_heal.h"
@@ -117,7 +118,14 @@ Task<Result<>> CheckAddressesAndWaitForHeal(Session& session) {
     if (HasErrorCode(report.status, kIdentityMismatchCode))
       co_return MakeError(kIdentityMismatchCode, "{}: {}", report.address, report.status.error().message);
   }
-  co_return co_await WaitForHeal(session);
+  // The file may lack an added set, and the servers may not have answered at the start.
+  while (true) {
+    const auto layout_version = session.cluster.map.layout_version;
+    CO_RETURN_IF_ERROR(co_await WaitForHeal(session));
+    const Result<bool> refreshed = co_await RefreshLayout(session);
+    if (refreshed && session.cluster.map.layout_version == layout_version) co_return {};
+    if (!HasErrorCode(refreshed, EROFS) && !HasErrorCode(refreshed, EIO)) CO_RETURN_IF_ERROR(refreshed);
+  }
 }
 
 Result<> RunHealWait(const HealArguments& arguments) {

@@ -92,9 +92,9 @@ void UsageCounter::RecordChange(const Key& key, const ValueTraits& previous, con
 }
 
 void UsageCounter::CountInode(std::string_view key, const ValueTraits& traits, int sign) {
-  if (traits.project_id == 0 || traits.is_orphan) return;
+  if (traits.project_id == 0 || (traits.is_orphan && !traits.awaits_first_link)) return;
   const CountedInode inode{traits.project_id == GetFileId(key), traits.is_directory, traits.is_in_trash,
-                           traits.file_bytes};
+                           traits.used_bytes};
   const std::pair owner(traits.project_id, traits.user_id);
   AddOwnerCounts(counts_by_slot_[GetSlot(key)], owner, inode.GetCounts(), sign);
   if (owned_slots_[GetSlot(key)]) AddOwnerCounts(totals_, owner, inode.GetCounts(), sign);
