@@ -60,6 +60,30 @@ struct LinkLabel {
   FileId project_id = 0;
 };
 
+// Each change of the bytes appends an edit, extends the last one, removes edits or grows the file, so equal
+// versions have equal bytes, and a later version is greater.
+struct ContentVersion {
+  uint64_t generation = 0;
+  uint64_t edit_count = 0;
+  uint64_t size = 0;
+  uint64_t last_edit_end = 0;
+
+  auto operator<=>(const ContentVersion&) const = default;
+};
+
+// Merges and repacks have led from `write_version` to `content_version`, which therefore have equal bytes.
+struct LayoutChange {
+  ContentVersion write_version;
+  ContentVersion content_version;
+};
+
+// A link in the trash that keeps the file for the items that have no link of their own, up to `end_clock`.
+struct TrashPin {
+  OperationId link_id;
+  FileId trash_directory_id = 0;
+  Clock end_clock = 0;
+};
+
 struct Inode {
   uint32_t mode = 0;
   uint32_t user_id = 0;
@@ -75,6 +99,7 @@ struct Inode {
   std::string symlink_target;
   std::vector<ExtendedAttribute> extended_attributes;
   LockHolders lock_holders;
+  std::optional<LayoutChange> layout_change;  // See GetWriteVersion.
 
   // Directories only.
   FileId parent_id = 0;
@@ -102,6 +127,9 @@ struct Inode {
   bool awaits_first_link = false;  // PublishFile is writing this orphan, which counts towards its project.
   std::vector<LinkLabel> foreign_links;     // The names outside project_id, from before that project was set.
   std::vector<OperationId> trash_link_ids;  // Those of link_ids whose entries are in a trash directory.
+  std::optional<TrashPin> trash_pin;        // The latest one. It counts only while trash_link_ids has it.
+  uint64_t trash_seconds = 0;               // Of a trash directory: its project's latest setting but 0.
+  std::string keeper_state;                 // Of the registry: an encoded KeeperState.
 
   UnknownFields unknown_fields;
 

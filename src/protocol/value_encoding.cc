@@ -53,12 +53,16 @@ inline constexpr auto kFields<Inode> = std::tuple{
     Field{20, &Inode::overridden_shards},
     Field{21, &Inode::recovered_name_slot},
     Field{22, &Inode::further_recovered_name_slots},
+    Field{90, &Inode::layout_change},
     Field{170, &Inode::project_id},
     Field{171, &Inode::project_clock},
     Field{172, &Inode::project_settings},
     Field{175, &Inode::awaits_first_link},
     Field{176, &Inode::foreign_links},
     Field{180, &Inode::trash_link_ids},
+    Field{181, &Inode::trash_pin},
+    Field{182, &Inode::trash_seconds},
+    Field{183, &Inode::keeper_state},
 };
 
 template <>
@@ -122,6 +126,9 @@ inline constexpr auto kFields<SlotGate> = std::tuple{
     Field{8, &SlotGate::needs_release},
     Field{9, &SlotGate::seal_timeout_nanoseconds},
     Field{10, &SlotGate::arrival_move_id},
+    Field{11, &SlotGate::erased_move_id},
+    Field{12, &SlotGate::kept_file_ids},
+    Field{13, &SlotGate::kept_files_move_id},
 };
 
 template <>
