@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "base/expiring_map.h"
@@ -40,6 +41,9 @@ class RecentNames {
   bool ExpectsNameChange(std::string_view name) const;
   void CountFileLookup() { ++file_lookup_count_; }
   void RecordNameChange() { file_lookup_count_ = 0; }
+
+  // The intents of the renames that have ended with EIO. Each may still commit, until a reader fences it.
+  std::set<OperationId> undecided_intent_ids;
 
  private:
   const ClusterClient& cluster_;
