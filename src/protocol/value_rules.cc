@@ -76,6 +76,7 @@ Result<> CheckInode(const Inode& inode) {
   RETURN_IF_ERROR(CheckLimit(std::max(inode.link_ids.size(), inode.trash_link_ids.size()), kMaxLinkIdCount,
                              "links with those in the trash"));
   RETURN_IF_ERROR(CheckLimit(inode.keeper_state.size(), kMaxKeeperStateBytes, "bytes of keeper state"));
+  RETURN_IF_ERROR(CheckLimit(inode.foreign_links.size(), kMaxLinkCount, "links in other projects"));
   RETURN_IF_ERROR(
       CheckLimit(inode.project_settings.size(), kMaxProjectSettingsBytes, "bytes of project settings"));
   RETURN_IF_ERROR(Require(S_ISREG(inode.mode) || !HasBlobs(inode.extent_map),
