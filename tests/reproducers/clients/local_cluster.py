@@ -38,6 +38,12 @@ class Cluster:
         for server_index in server_indexes:
             run_mendfs("cluster", action, self.directory, server_index)
 
+    def signal_servers(self, signal_number, *server_indexes):
+        """Starts no process, whose exec would wait for the buffered writes of the inherited descriptors."""
+        for server_index in server_indexes:
+            with open(f"{self.directory}/run/server-{server_index}.pid") as file:
+                os.kill(int(file.read().split()[0]), signal_number)
+
     def add_mount(self, name, options=None, config=None):
         """Starts a mount process, and returns the mount point."""
         path = f"{self.directory}/{name}"
