@@ -71,8 +71,8 @@ Result<Removal> DecodeRemoval(std::string_view bytes) {
   ASSIGN_OR_RETURN(Removal removal, DecodeTagged<Removal>(bytes));
   const auto is_invalid = [](const std::string& name) { return !CheckName(name) || IsDotName(name); };
   if (is_invalid(removal.name) || std::ranges::any_of(removal.ancestors, is_invalid, &RootAncestor::name) ||
-      removal.trash_seconds > kMaxTrashSeconds)
-    return MakeError(EBADMSG, "a removal in the trash has an invalid name or trash_seconds");
+      removal.trash_seconds > kMaxTrashSeconds || S_ISDIR(removal.pinned_file_type))
+    return MakeError(EBADMSG, "a removal in the trash has an invalid name, type or trash_seconds");
   return removal;
 }
 

@@ -4,6 +4,7 @@
 #include "client/operations.h"
 #include "client/permissions.h"
 #include "client/projects/late_labels.h"
+#include "client/projects/name_creators.h"
 #include "client/projects/quota.h"
 #include "client/transaction/entries.h"
 #include "client/transaction/entry_update.h"
@@ -131,6 +132,7 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
         if (keep_open != nullptr) *keep_open = session.KeepOpen(file_id, ReportMode::kUnretained);
         return {};
       }));
+  RecordNameCreator(session, credentials, directory, link.id);
   const LabeledDirectory parent{location.directory_id, directory.project_id};
   if (!credentials.may_use_registry) CheckLabelIfSlow(session, key, {start_time, parent, parent});
   const Attributes attributes = MakeAttributes(file_id, creation.inode);

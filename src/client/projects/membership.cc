@@ -47,8 +47,10 @@ Task<Result<>> CheckLinkWithinProject(Session& session, FileId file_id, FileId f
                                       LabeledDirectory directory) {
   for (const FileId project_id : {file_project_id, directory.project_id}) {
     if (project_id == 0) continue;
-    CO_ASSIGN_OR_RETURN(const CachedProject* const project, co_await LoadProject(session, project_id));
-    if (project->settings.is_labeling || project->encoded_settings.empty()) co_return {};
+    // Cached settings may precede the walk that has changed one of the labels.
+    CO_ASSIGN_OR_RETURN(const std::optional<ProjectSettings> settings,
+                        co_await ReadProjectSettings(session, project_id));
+    if (!settings || settings->is_labeling) co_return {};
   }
   // A walk may have ended since the labels were read.
   CO_ASSIGN_OR_RETURN(const FileId project_id,

@@ -6,6 +6,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <array>
+
 #include "client/session.h"
 #include "protocol/projects.h"
 
@@ -50,6 +52,8 @@ class ProjectCache {
   // By entry key and link id: links that are in the trash, and whose removal is about to be repeated.
   absl::flat_hash_set<std::string> kept_links;
   absl::flat_hash_map<Key, RunningLabelChecks> label_checks;  // By entry key.
+  // Two generations of thread ids, by the clock of the link id. See name_creators.h.
+  std::array<absl::flat_hash_map<Clock, uint32_t>, 2> name_creators;
 };
 
 // `root` is null if the directory has been deleted. `read_time` precedes the read.

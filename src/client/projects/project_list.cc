@@ -15,16 +15,17 @@ constexpr size_t kMaxConcurrentProjectReads = 64;
 // Each further attempt needs a rename of the root or of an ancestor.
 constexpr int kMaxPathAttemptCount = 4;
 
-Task<Result<std::string>> FindProjectPath(Session& session, DirectoryNames& names, FileId project_id) {
-  Result<std::string> path = co_await names.FindPath(project_id);
+Task<Result<std::string>> FindProjectPath(Session& session, DirectoryNames& names, FileId project_id,
+                                          Credentials credentials = {}) {
+  Result<std::string> path = co_await names.FindPath(project_id, credentials);
   for (int count = 1; count < kMaxPathAttemptCount && HasErrorCode(path, ENOENT); ++count)
-    path = co_await DirectoryNames(session).FindPath(project_id);
+    path = co_await DirectoryNames(session).FindPath(project_id, credentials);
   co_return path;
 }
 
 }  // namespace
 
-Task<Result<std::vector<ProjectReport>>> ListProjects(Session& session) {
+Task<Result<std::vector<ProjectReport>>> ListProjects(Session& session, Credentials credentials) {
   CO_ASSIGN_OR_RETURN(const std::vector<RegisteredProject> projects,
                       co_await ListRegisteredProjects(session));
   std::map<FileId, ProjectSettings> settings_by_id;
@@ -46,8 +47,8 @@ Task<Result<std::vector<ProjectReport>>> ListProjects(Session& session) {
   CO_RETURN_IF_ERROR(usage.result);
   DirectoryNames names(session);
   for (const auto& [project_id, settings] : settings_by_id) {
-    Result<std::string> path = co_await FindProjectPath(session, names, project_id);
-    if (HasErrorCode(path, ENOENT)) continue;
+    Result<std::string> path = co_await FindProjectPath(session, names, project_id, credentials);
+    if (HasErrorCode(path, ENOENT) || HasErrorCode(path, EACCES)) continue;
     CO_RETURN_IF_ERROR(path);
     reports.push_back({std::move(*path), settings, usage.SumProject(project_id)});
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/credentials.h"
 #include "client/session.h"
 #include "protocol/projects.h"
 #include "protocol/usage_messages.h"
@@ -19,8 +20,9 @@ struct ProjectReport {
   std::map<uint32_t, UsageCounts> usage_by_user;  // By the owners of the files. Only from DescribeProject.
 };
 
-// Sorted by path. Without projects it costs one lookup. Fails as FetchUsage does.
-Task<Result<std::vector<ProjectReport>>> ListProjects(Session& session);
+// Sorted by path. Omits those whose ancestors the caller may not list.
+// Without projects it costs one lookup. Fails as FetchUsage does.
+Task<Result<std::vector<ProjectReport>>> ListProjects(Session& session, Credentials credentials = {});
 // Fails with ENOENT if the directory is no project.
 Task<Result<ProjectReport>> DescribeProject(Session& session, FileId project_id);
 

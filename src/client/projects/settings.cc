@@ -54,6 +54,8 @@ Task<Result<>> SetProject(Session& session, FileId directory_id, ProjectChanges 
   };
   CO_RETURN_IF_ERROR(co_await UpdateInode(session, directory_id, apply_changes));
   const TimePoint effect_time = session.scheduler.GetTime() + GetProjectDelay(session.cluster.timing);
+  CO_RETURN_IF_ERROR(
+      co_await RecordTrashSeconds(session, trash_directory_id, settings.trash_seconds, /*may_lower=*/true));
   if (settings.is_labeling) {
     CO_RETURN_IF_ERROR(co_await LabelTree(session, directory_id, directory_id, std::move(count_file)));
     usage = co_await FetchAvailableUsage(session, directory_id, settings.HasQuota());

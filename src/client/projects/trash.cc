@@ -3,9 +3,13 @@
 #include "base/test_hooks.h"
 #include "client/directory/directory_summary.h"
 #include "client/operations/link.h"
+#include "client/projects/directory_names.h"
+#include "client/projects/name_creators.h"
 #include "client/projects/project_cache.h"
 #include "client/projects/registry.h"
+#include "client/projects/trash_cursor.h"
 #include "client/transaction/settle.h"
+#include "protocol/assigned_numbers.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -15,6 +19,8 @@ namespace {
 constexpr int kTrashNameCandidateCount = 64;
 constexpr size_t kMaxKeptLinkCount = 4096;
 constexpr size_t kMaxHostNameBytes = 255;
+// A file in a trash has about this many TrashPins, each of which stays for that part of the retention longer.
+constexpr int kPinsPerRetention = 100;
 
 bool KeepsRemoval(const ProjectSettings& settings, bool is_replacement) {
   return settings.trash_seconds != 0 && (!is_replacement || settings.keeps_replaced_files);
@@ -24,7 +30,8 @@ bool KeepsRemoval(const ProjectSettings& settings, bool is_replacement) {
 // works.
 Location ChooseTrashLocation(Session& session, FileId trash_directory_id, const Removal& removal) {
   const ReplicaSet& file_set = session.cluster.GetSetOfKey(MakeInodeKey(removal.file_id));
-  const std::string prefix = fmt::format("{:016x}-{:x}-", removal.clock, session.proposer.GetId());
+  const std::string prefix =
+      fmt::format("{}{:x}-", FormatTrashNamePrefix(removal.clock), session.proposer.GetId());
   std::optional<std::string> usable_name;
   for (int index = 0; index < kTrashNameCandidateCount; ++index) {
     std::string name = prefix + std::to_string(index);
@@ -56,13 +63,54 @@ Removal MakeRemoval(Session& session, const Credentials& credentials, const Pend
           .is_replacement = pending.is_replacement,
           .trash_seconds = settings.trash_seconds,
           .directory_modification_time =
-              GetDirectoryAttributes(session, directory_id, *pending.directory).modification_time};
+              GetDirectoryAttributes(session, directory_id, *pending.directory).modification_time,
+          .remover_id = credentials.thread_id != 0 ? credentials.thread_id : session.proposer.GetId(),
+          .is_by_creator = IsNameCreator(session, credentials, pending.link.id)};
 }
 
 Task<Result<ProjectSettings>> LoadSettings(Session& session, FileId project_id) {
   if (project_id == 0) co_return ProjectSettings{};
   CO_ASSIGN_OR_RETURN(const CachedProject* const project, co_await LoadProject(session, project_id));
   co_return project->settings;
+}
+
+std::string EncodeDirectory(Session& session, FileId directory_id, Inode directory) {
+  directory.modification_time = GetDirectoryAttributes(session, directory_id, directory).modification_time;
+  directory.summary.reset();
+  directory.overridden_shards.clear();
+  directory.lock_holders.clear();
+  return Encode(Value{std::move(directory)});
+}
+
+// Adds as many as fit in the record. One that moves meanwhile ends the list.
+Task<Result<>> AddRootAncestors(Session& session, Removal& removal) {
+  DirectoryNames names(session);
+  for (FileId directory_id = removal.directory_id; directory_id != kRootId;) {
+    CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await ReadInode(session, directory_id));
+    Result<std::string> name = co_await names.FindName(directory->parent_id, directory_id);
+    if (HasErrorCode(name, ENOENT)) co_return {};
+    CO_RETURN_IF_ERROR(name);
+    Inode kept = *directory;
+    // If it is a project too, its own record has its final settings.
+    kept.project_settings.clear();
+    removal.ancestors.push_back(
+        {directory_id, std::move(*name), EncodeDirectory(session, directory_id, std::move(kept))});
+    if (EncodeRemoval(removal).size() > kMaxRemovalBytes) {
+      removal.ancestors.pop_back();
+      co_return {};
+    }
+    directory_id = directory->parent_id;
+  }
+  co_return {};
+}
+
+// Adds an item that links to an empty file.
+Task<Result<>> AddRecord(Session& session, FileId trash_directory_id, const Removal& removal) {
+  const NewFile record{
+      .mode = S_IFREG, .max_space_need = SpaceNeed::kNewName, .removal = EncodeRemoval(removal)};
+  const Location location = ChooseTrashLocation(session, trash_directory_id, removal);
+  CO_RETURN_IF_ERROR(co_await Create(session, GetRegistryCredentials(), location, record));
+  co_return {};
 }
 
 // The record of a replaced directory is kept too, because the files that were removed from it need its path.
@@ -83,18 +131,13 @@ Task<Result<>> KeepDirectory(Session& session, const Credentials& credentials,
   if (const auto own = DecodeProjectSettings(directory->project_settings); own && own->trash_seconds != 0)
     settings = *own;
   if (settings.trash_seconds == 0) co_return {};
-  Inode kept = *directory;
-  kept.modification_time = GetDirectoryAttributes(session, directory_id, kept).modification_time;
-  kept.summary.reset();
-  kept.overridden_shards.clear();
-  kept.lock_holders.clear();
   Removal removal = MakeRemoval(session, credentials, pending, settings);
-  removal.removed_directory = Encode(Value{std::move(kept)});
-  const NewFile record{
-      .mode = S_IFREG, .max_space_need = SpaceNeed::kNewName, .removal = EncodeRemoval(removal)};
-  const Location location = ChooseTrashLocation(session, settings.trash_directory_id, removal);
-  CO_RETURN_IF_ERROR(co_await Create(session, GetRegistryCredentials(), location, record));
-  co_return {};
+  removal.removed_directory = EncodeDirectory(session, directory_id, *directory);
+  if (!directory->project_settings.empty()) {
+    const Result<> result = co_await AddRootAncestors(session, removal);
+    if (!HasErrorCode(result, ESTALE)) CO_RETURN_IF_ERROR(result);
+  }
+  co_return co_await AddRecord(session, settings.trash_directory_id, removal);
 }
 
 // An inode has one intent, and a caller that has a lock on the file has placed its own. Returns true if it
@@ -110,6 +153,39 @@ Task<Result<bool>> FenceOwnLockIntent(Session& session, const Credentials& crede
   co_return true;
 }
 
+Task<Result<>> AddTrashLink(Session& session, FileId trash_directory_id, const Inode& former_directory,
+                            const Removal& removal, Clock pinned_clock = 0) {
+  const Location location = ChooseTrashLocation(session, trash_directory_id, removal);
+  // The permissions of a trash directory never change, so its inode need not be read.
+  const Inode directory{.mode = S_IFDIR | S_IRWXU,
+                        .project_id = former_directory.project_id,
+                        .project_clock = former_directory.project_clock};
+  const LinkRequest request{.file_id = removal.file_id,
+                            .entry_key = MakeEntryKey(location.directory_id, location.name),
+                            .directory = std::make_shared<Inode>(directory),
+                            .removal = &removal,
+                            .pinned_clock = pinned_clock};
+  co_return co_await LinkFile(session, GetRegistryCredentials(), request);
+}
+
+// For a file with many links in the trash. The pin has a later clock than the record, and so expires later.
+Task<Result<>> AddPinnedRecord(Session& session, FileId trash_directory_id, const PendingRemoval& pending,
+                               Removal removal) {
+  CountBranch("trash item shares a pin");
+  Removal pin = removal;
+  pin.is_pin = true;
+  pin.clock += std::max(Duration(std::chrono::seconds(removal.trash_seconds)) / kPinsPerRetention,
+                        session.cluster.timing.lease_duration)
+                   .count();
+  if (IsEnabled(SafetyRule::kTrashRecordNeedsPin)) {
+    const Result<> result =
+        co_await AddTrashLink(session, trash_directory_id, *pending.directory, pin, removal.clock);
+    if (!HasErrorCode(result, EALREADY)) CO_RETURN_IF_ERROR(result);
+  }
+  removal.pinned_file_type = pending.link.type;
+  co_return co_await AddRecord(session, trash_directory_id, removal);
+}
+
 Task<Result<>> KeepFile(Session& session, const Credentials& credentials, const PendingRemoval& pending) {
   CO_ASSIGN_OR_RETURN(const ProjectSettings settings,
                       co_await LoadSettings(session, pending.directory->project_id));
@@ -120,16 +196,9 @@ Task<Result<>> KeepFile(Session& session, const Credentials& credentials, const 
   CO_ASSIGN_OR_RETURN(const bool is_repeated,
                       co_await FenceOwnLockIntent(session, credentials, pending.link.file_id));
   const Removal removal = MakeRemoval(session, credentials, pending, settings);
-  const Location location = ChooseTrashLocation(session, settings.trash_directory_id, removal);
-  // The permissions of a trash directory never change, so its inode need not be read.
-  const Inode directory{.mode = S_IFDIR | S_IRWXU,
-                        .project_id = pending.directory->project_id,
-                        .project_clock = pending.directory->project_clock};
-  const LinkRequest request{.file_id = pending.link.file_id,
-                            .entry_key = MakeEntryKey(location.directory_id, location.name),
-                            .directory = std::make_shared<Inode>(directory),
-                            .removal = EncodeRemoval(removal)};
-  const Result<> result = co_await LinkFile(session, GetRegistryCredentials(), request);
+  Result<> result = co_await AddTrashLink(session, settings.trash_directory_id, *pending.directory, removal);
+  if (HasErrorCode(result, EMLINK) && session.cluster.IsFeatureLevelUsable(kTrashPinsLevel))
+    result = co_await AddPinnedRecord(session, settings.trash_directory_id, pending, removal);
   if (is_repeated && (result || HasErrorCode(result, ENOSPC) || HasErrorCode(result, EMLINK))) {
     if (kept_links.size() >= kMaxKeptLinkCount) kept_links.clear();
     kept_links.insert(std::move(kept_link));
@@ -145,11 +214,17 @@ bool MayNeedTrash(Session& session, const Inode& directory, bool is_replacement)
   return project == nullptr || KeepsRemoval(project->settings, is_replacement);
 }
 
+bool IsKeptOnlyByTrash(Session& session, const Inode& inode) {
+  // Until then, an open may have looked the name up before its removal.
+  return !inode.link_ids.empty() && inode.CountNames() == 0 &&
+         session.cluster.clock.GetAge(inode.change_clock) >= session.cluster.timing.orphan_lifetime;
+}
+
 Task<Result<>> AddToTrash(Session& session, const Credentials& credentials, PendingRemoval pending) {
   const Result<> result = co_await (pending.link.IsDirectory() ? KeepDirectory(session, credentials, pending)
                                                                : KeepFile(session, credentials, pending));
   if (HasErrorCode(result, ENOSPC)) CountBranch("trash gives way to a full set");
-  // With ESTALE, another client has removed the name. With EMLINK, the file has other links.
+  // With ESTALE, another client has removed the name. With EMLINK, the file has thousands of other links.
   if (HasErrorCode(result, ENOSPC) || HasErrorCode(result, ESTALE) || HasErrorCode(result, EMLINK))
     co_return {};
   if (HasErrorCode(result, ENOENT)) {

@@ -17,6 +17,9 @@ struct PendingRemoval {
 // False only if the removal of a file from `directory` certainly keeps nothing.
 bool MayNeedTrash(Session& session, const Inode& directory, bool is_replacement);
 
+// True if only the trash keeps the file from having been deleted, unless a client has it open.
+bool IsKeptOnlyByTrash(Session& session, const Inode& inode);
+
 // Does nothing where the trash is off, or a set is too full for it. A failure means that the removal must not
 // commit. REQUIRES: a directory is closed.
 Task<Result<>> AddToTrash(Session& session, const Credentials& credentials, PendingRemoval pending);

@@ -1,5 +1,8 @@
 #include "client/projects/trash_cursor.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/task_group.h"
@@ -11,13 +14,33 @@ namespace {
 
 constexpr size_t kMaxConcurrentTrashScans = 64;
 
+TrashItem MakeTrashItem(Location location, const Link& link, Removal removal) {
+  // An item of release 0.3.0 has only its session, which follows the clock in its name.
+  if (removal.remover_id == 0) {
+    const std::vector<std::string> parts = absl::StrSplit(location.name, '-');
+    if (parts.size() > 1 && absl::SimpleHexAtoi(parts[1], &removal.remover_id))
+      removal.is_by_creator = removal.remover_id == removal.link_id.proposer;
+  }
+  TrashItem item{std::move(location), link.file_id, link.type, std::move(removal)};
+  item.time = item.removal.time;
+  if (!item.removal.removed_directory.empty()) item.type = S_IFDIR;
+  if (item.removal.pinned_file_type != 0) {
+    item.file_id = item.removal.file_id;
+    item.type = item.removal.pinned_file_type;
+  }
+  return item;
+}
+
 }  // namespace
 
-TrashCursor::TrashCursor(Session& session, std::span<const FileId> trash_directory_ids, uint32_t page_size)
+TrashCursor::TrashCursor(Session& session, std::span<const FileId> trash_directory_ids, uint32_t page_size,
+                         Clock min_clock)
     : session_(session) {
   for (const FileId directory_id : trash_directory_ids) {
     for (Key& key : MakeGuardKeys(directory_id))
-      shards_.push_back({.guard_key = std::move(key), .page_size = page_size});
+      shards_.push_back({.guard_key = std::move(key),
+                         .next_name = FormatTrashNamePrefix(min_clock),
+                         .page_size = page_size});
   }
 }
 
@@ -50,9 +73,8 @@ Task<Result<>> TrashCursor::FillShard(size_t shard_index) {
     for (auto& [name, link] : page.links) {
       Result<Removal> removal = DecodeRemoval(link.removal);
       if (!removal) continue;
-      const uint32_t type = removal->removed_directory.empty() ? link.type : S_IFDIR;
       shard.items.push_back(
-          {{GetFileId(shard.guard_key), std::move(name)}, link.file_id, type, std::move(*removal)});
+          MakeTrashItem({GetFileId(shard.guard_key), std::move(name)}, link, std::move(*removal)));
     }
   }
   if (shard.items.empty()) co_return {};

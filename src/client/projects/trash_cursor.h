@@ -12,16 +12,21 @@
 namespace mendfs {
 
 struct TrashItem {
-  Location location;  // In a trash directory.
-  FileId file_id = 0;
-  uint32_t type = 0;  // Of the removed file.
+  Location location;   // In a trash directory.
+  FileId file_id = 0;  // Of the removed file, unless that is a directory.
+  uint32_t type = 0;   // Of the removed file.
   Removal removal;
+  WallTime time = 0;  // Removal::time, which SearchTrash corrects if the remover's wall clock was wrong.
 };
+
+// The names of the items with this clock begin with it.
+inline std::string FormatTrashNamePrefix(Clock clock) { return fmt::format("{:016x}-", clock); }
 
 class TrashCursor {
  public:
   // `page_size` is the number of items that it reads from a shard at first.
-  TrashCursor(Session& session, std::span<const FileId> trash_directory_ids, uint32_t page_size);
+  TrashCursor(Session& session, std::span<const FileId> trash_directory_ids, uint32_t page_size,
+              Clock min_clock = 0);
 
   // Returns nothing at the end.
   Task<Result<std::optional<TrashItem>>> ReadItem();
@@ -29,7 +34,7 @@ class TrashCursor {
  private:
   struct Shard {
     Key guard_key;
-    std::optional<std::string> next_name = "";  // Empty at the end.
+    std::optional<std::string> next_name;  // Empty at the end.
     uint32_t page_size = 0;
     std::deque<TrashItem> items;
   };

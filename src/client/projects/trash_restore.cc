@@ -4,34 +4,24 @@
 #include <map>
 #include <ranges>
 
+#include "base/saturating.h"
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/change_times.h"
 #include "client/operations/link.h"
 #include "client/permissions.h"
 #include "client/projects/quota.h"
+#include "client/projects/restore_permissions.h"
 #include "client/projects/settings.h"
+#include "client/projects/trash_selection.h"
 #include "client/transaction/entries.h"
-#include "protocol/stored_acl.h"
 
 namespace mendfs {
 namespace {
 
 constexpr size_t kMaxConcurrentRestores = 256;
-
-// Whether nobody can reach a file in `existing` who could not reach it in `removed`.
-bool IsAsPrivate(const Inode& existing, const Inode& removed) {
-  constexpr uint32_t kSearchBits = S_IXGRP | S_IXOTH;
-  const Result<Acl> removed_acl = LoadAcl(removed.extended_attributes, AclType::kAccess);
-  const Result<Acl> existing_acl = LoadAcl(existing.extended_attributes, AclType::kAccess);
-  if (!removed_acl || !existing_acl) return false;
-  const auto allows_search = [](const AclEntry& entry) { return (entry.permissions & X_OK) != 0; };
-  if ((removed.mode & kSearchBits) == kSearchBits && std::ranges::all_of(*removed_acl, allows_search))
-    return true;
-  const bool has_same_classes = existing.group_id == removed.group_id && *existing_acl == *removed_acl;
-  const uint32_t allowed_bits = has_same_classes ? removed.mode : 0;
-  return (existing.user_id == removed.user_id || existing.user_id == 0) &&
-         (existing.mode & kSearchBits & ~allowed_bits) == 0;
-}
+// A directory whose time is this much later than a removal from it has had another change.
+constexpr Duration kMaxRemovalCommitDelay = 1s;
 
 class TrashRestorer {
  public:
@@ -40,8 +30,15 @@ class TrashRestorer {
       : session_(session), credentials_(credentials), search_(search), options_(std::move(options)) {}
 
   Task<Result<RestoreCounts>> Run() {
-    PlanSteps();
+    std::vector<bool> is_intended(search_.matches.size());
+    if (!options_.restores_all) {
+      CO_ASSIGN_OR_RETURN(is_intended, co_await FindIntendedRemovals(session_, search_));
+    }
+    PlanSteps(is_intended);
+    ReportOmissions(is_intended);
     for (auto& [depth, steps] : steps_by_depth_) CO_RETURN_IF_ERROR(co_await RunSteps(steps));
+    is_last_attempt_ = true;
+    for (Step* step : deferred_steps_) CO_RETURN_IF_ERROR(co_await RestoreName({step, 1}));
     // A further run needs the items for the times of the directories.
     CO_RETURN_IF_ERROR(co_await VisitSteps(&TrashRestorer::RestoreTime));
     CO_RETURN_IF_ERROR(co_await VisitSteps(&TrashRestorer::EraseRestoredItem));
@@ -66,11 +63,21 @@ class TrashRestorer {
     bool is_created = false;   // By this run.
     bool is_restored = false;  // By this run or an earlier one.
     const TrashMatch* match = nullptr;
-    const Removal* first_removal = nullptr;  // Of the matches in it.
+    Clock latest_link_clock = 0;  // Of the matches in it.
+    // Of the final series of those, which no other change of the directory has interrupted.
+    const Removal* first_removal = nullptr;
+    const Removal* last_removal = nullptr;
     size_t erased_count = 0;
   };
 
-  const TrashItem& GetItem(const TrashMatch& match) const { return search_.items[match.item_index]; }
+  // What the matches of one file share.
+  struct MatchedFile {
+    // Nobody can have moved it out of the caller's reach, and changed it there.
+    bool is_reachable = false;
+    bool is_charged = false;
+  };
+
+  const TrashItem& GetItem(const TrashMatch& match) const { return search_.GetItem(match); }
 
   void PlanDirectory(FileId directory_id) {
     while (destinations_.try_emplace(directory_id).second) {
@@ -89,21 +96,56 @@ class TrashRestorer {
     }
   }
 
-  void PlanSteps() {
-    for (const TrashMatch& match : search_.matches) {
+  void PlanSteps(const std::vector<bool>& is_intended) {
+    for (size_t index = 0; index < is_intended.size(); ++index) {
+      if (is_intended[index]) continue;
+      const TrashMatch& match = search_.matches[index];
       const TrashItem& item = GetItem(match);
       const Removal& removal = item.removal;
       PlanDirectory(removal.directory_id);
-      const Removal*& first_removal = destinations_[removal.directory_id].first_removal;
-      if (first_removal == nullptr) first_removal = &removal;
+      Destination& parent = destinations_[removal.directory_id];
+      parent.latest_link_clock = std::max(parent.latest_link_clock, removal.link_id.clock);
       if (S_ISDIR(item.type)) {
         PlanDirectory(removal.file_id);
         destinations_[removal.file_id].match = &match;
       } else {
+        files_[item.file_id].is_reachable |=
+            !match.has_name && (removal.is_last_name || match.change_clock <= removal.clock);
         steps_by_depth_[search_.directories.at(removal.directory_id).depth + 1].push_back(
             {removal.directory_id, removal.name, removal.clock, &match});
       }
     }
+    for (size_t index = 0; index < is_intended.size(); ++index) {
+      if (!is_intended[index]) AddToFinalSeries(GetItem(search_.matches[index]).removal);
+    }
+  }
+
+  void AddToFinalSeries(const Removal& removal) {
+    Destination& parent = destinations_.at(removal.directory_id);
+    if (removal.clock < parent.latest_link_clock) return;
+    const Removal* previous = std::exchange(parent.last_removal, &removal);
+    if (previous == nullptr ||
+        removal.directory_modification_time > AddTimeOffset(previous->time, kMaxRemovalCommitDelay.count()))
+      parent.first_removal = &removal;
+  }
+
+  // An earlier version of a path that returns counts as superseded.
+  void ReportOmissions(const std::vector<bool>& is_intended) {
+    std::map<std::string, uint64_t> file_counts_by_path;
+    for (size_t index = 0; index < is_intended.size(); ++index) {
+      const TrashMatch& match = search_.matches[index];
+      const bool is_directory = S_ISDIR(GetItem(match).type);
+      if (is_intended[index] && !(is_directory && destinations_.contains(GetItem(match).removal.file_id)))
+        file_counts_by_path[search_.GetPath(match)] += is_directory ? 0 : 1;
+    }
+    for (size_t index = 0; index < is_intended.size() && !file_counts_by_path.empty(); ++index) {
+      if (is_intended[index]) continue;
+      if (const auto omitted = file_counts_by_path.extract(search_.GetPath(search_.matches[index])))
+        counts_.superseded_count += omitted.mapped();
+    }
+    counts_.omitted_count = file_counts_by_path.size();
+    if (!options_.report_omission) return;
+    for (const auto& omitted : file_counts_by_path) options_.report_omission(omitted.first);
   }
 
   // REQUIRES: the steps of the lower depths have run.
@@ -134,8 +176,17 @@ class TrashRestorer {
 
   // The steps have one target, and the newest is the first.
   Task<Result<>> RestoreName(std::span<Step> steps) {
+    // An earlier version must not take the name of one that has failed.
+    bool has_failed_file = false;
     for (Step& step : steps) {
-      const Result<> result = co_await RunStep(step);
+      const bool is_file = step.directory_id == 0;
+      Result<> result = MakeError(EEXIST);
+      if (!is_file || !has_failed_file) result = co_await RunStep(step);
+      has_failed_file |= is_file && !result;
+      if (is_file && HasErrorCode(result, EINPROGRESS)) {
+        deferred_steps_.push_back(&step);
+        continue;
+      }
       step.is_done = result.has_value();
       if (result) continue;
       if (HasErrorCode(result, EROFS) || HasErrorCode(result, EIO)) co_return result;
@@ -178,6 +229,9 @@ class TrashRestorer {
     const Inode& removed = search_.directories.at(step.directory_id).inode;
     const NewFile file{
         .mode = removed.mode, .shard_count = GetShardCount(step.directory_id), .attributes = &removed};
+    const bool is_project = IsProjectRoot(step.directory_id, removed) && !removed.project_settings.empty();
+    if (is_project && options_.destination && credentials_.user_id != 0)
+      co_return MakeError(EPERM, "only root can restore a project with --to; name a path inside it");
     const Credentials root;
     Result<Attributes> attributes = co_await Create(session_, root, step.target, file);
     Destination& destination = destinations_.at(step.directory_id);
@@ -189,35 +243,89 @@ class TrashRestorer {
     if (!S_ISDIR(directory->mode)) co_return MakeError(ENOTDIR, "a file has its name now");
     if (!IsAsPrivate(*directory, removed) && IsEnabled(SafetyRule::kRestoreChecksDirectory)) {
       co_return MakeError(
-          EEXIST, "a directory that more users can enter has its name now; rename that one, or use --to");
+          EEXIST, "a directory that more users can access has its name now; rename that one, or use --to");
     }
     destination.directory_id = attributes->file_id;
     // Reads do not change the access time.
     destination.is_restored = directory->access_time == removed.access_time;
-    if (!destination.is_restored || removed.project_settings.empty() || options_.destination) co_return {};
+    if (!is_project) co_return {};
     CO_ASSIGN_OR_RETURN(const ProjectSettings settings, DecodeProjectSettings(removed.project_settings));
-    // An earlier run has stored the settings, which may have been changed since.
+    // An earlier run, or an administrator, has stored settings, which stay.
     const ProjectChanges changes{settings.max_bytes, settings.max_files, settings.trash_seconds,
                                  settings.keeps_replaced_files};
     co_return co_await SetProject(session_, attributes->file_id,
                                   directory->project_settings.empty() ? changes : ProjectChanges{});
   }
 
+  // Returns null without a limit of bytes. The usage precedes all of this run's files in the project.
+  Task<Result<uint64_t*>> LoadRemainingBytes(FileId project_id) {
+    if (project_id == 0) co_return nullptr;
+    CO_ASSIGN_OR_RETURN(const CachedProject* const project, co_await LoadProject(session_, project_id));
+    const uint64_t max_bytes = project->settings.max_bytes;
+    if (max_bytes == 0) co_return nullptr;
+    while (is_measuring_) co_await measured_.Wait();
+    if (!remaining_bytes_.contains(project_id)) {
+      is_measuring_ = true;
+      const ClusterUsage usage = co_await FetchUsage(
+          session_, {project_id}, session_.cluster.timing.operation_timeout, UsageAccuracy::kCurrent);
+      is_measuring_ = false;
+      measured_.NotifyAll();
+      // As for a write, a set without a quorum counts as empty.
+      if (!usage.result && usage.result.error().code != EROFS)
+        co_return MakeError(EIO, "the project's quota cannot be checked: {}", usage.result.error().message);
+      remaining_bytes_[project_id] = SubtractSaturating(max_bytes, usage.SumProject(project_id).used_bytes);
+    }
+    co_return &remaining_bytes_.at(project_id);
+  }
+
+  // ChargeQuota alone admits the charge that crosses the limit, whatever its size.
+  Task<Result<>> LinkWithinQuota(const TrashMatch& match, const LinkRequest& request) {
+    const Credentials root;
+    const FileId project_id = request.directory->project_id;
+    CO_ASSIGN_OR_RETURN(uint64_t* const remaining_bytes, co_await LoadRemainingBytes(project_id));
+    MatchedFile& file = files_.at(request.file_id);
+    if (match.has_name || file.is_charged) co_return co_await LinkWithinProject(session_, root, request);
+    if (remaining_bytes != nullptr) {
+      if (match.allocated_bytes > *remaining_bytes) {
+        co_return MakeError(EDQUOT, "it has {} bytes, and the project has {} left", match.allocated_bytes,
+                            *remaining_bytes);
+      }
+      *remaining_bytes -= match.allocated_bytes;
+    }
+    file.is_charged = true;
+    Result<> result = co_await ChargeQuota(session_, {project_id, match.allocated_bytes, /*file_count=*/1});
+    if (result) result = co_await LinkWithinProject(session_, root, request);
+    if (result) co_return {};
+    file.is_charged = false;
+    if (remaining_bytes != nullptr) *remaining_bytes += match.allocated_bytes;
+    co_return result;
+  }
+
+  // Fails with EINPROGRESS if another name of the file may yet prove that the caller can reach it.
+  Result<> CheckFileIsReachable(const TrashMatch& match) const {
+    if (credentials_.user_id == 0 || credentials_.user_id == match.owner_id ||
+        files_.at(GetItem(match).file_id).is_reachable)
+      return {};
+    return MakeError(is_last_attempt_ ? EPERM : EINPROGRESS,
+                     "it has, or has had, another name since, so only user {} and root can restore it",
+                     match.owner_id);
+  }
+
   Task<Result<>> RestoreFile(const Step& step, InodePointer parent, TimePoint read_time) {
     const TrashItem& item = GetItem(*step.match);
-    Result<> result =
-        co_await ChargeQuota(session_, {parent->project_id, step.match->size, /*file_count=*/1});
     const LinkRequest request{.file_id = item.file_id,
                               .entry_key = MakeEntryKey(step.target.directory_id, step.target.name),
                               .directory = std::move(parent),
                               .read_time = read_time,
                               .is_restore = true};
-    const Credentials root;
-    if (result) result = co_await LinkFile(session_, root, request);
-    if (HasErrorCode(result, EEXIST) || HasErrorCode(result, EDQUOT)) {
+    Result<> result = CheckFileIsReachable(*step.match);
+    if (result) result = co_await LinkWithinQuota(*step.match, request);
+    if (!result && result.error().code != EROFS && result.error().code != EIO) {
+      const Credentials root;
       const Result<DirectoryEntry> entry = co_await LookUpEntry(session_, root, step.target);
       if (entry) result = MakeResult(entry->file_id == item.file_id ? 0 : EEXIST);
     }
+    if (result) files_.at(item.file_id).is_reachable = true;
     if (HasErrorCode(result, ESTALE)) co_return MakeError(ENOENT, "it has just expired");
     CO_RETURN_IF_ERROR(result);
     ++counts_.file_count;
@@ -288,6 +396,12 @@ class TrashRestorer {
   RestoreOptions options_;
   std::map<size_t, std::vector<Step>> steps_by_depth_;
   absl::node_hash_map<FileId, Destination> destinations_;  // By the ids in the search.
+  absl::node_hash_map<FileId, MatchedFile> files_;
+  std::vector<Step*> deferred_steps_;
+  bool is_last_attempt_ = false;
+  std::map<FileId, uint64_t> remaining_bytes_;  // By project.
+  bool is_measuring_ = false;
+  Signal measured_{session_.scheduler};
   RestoreCounts counts_;
 };
 

@@ -11,7 +11,9 @@ namespace mendfs {
 struct RestoreOptions {
   // Restores the searched path under this name instead, and creates every directory below it.
   std::optional<Location> destination;
-  // Both are optional.
+  bool restores_all = false;  // Also what FindIntendedRemovals finds.
+  // All are optional.
+  std::function<void(const std::string& path)> report_omission;
   std::function<void()> count_file;
   std::function<void(const std::string& path, const Error& error)> report_failure;
 };
@@ -21,6 +23,7 @@ struct RestoreCounts {
   uint64_t directory_count = 0;
   uint64_t superseded_count = 0;  // Files that stay in the trash, because another file has their name.
   uint64_t failure_count = 0;     // Items that stay there for any other reason.
+  uint64_t omitted_count = 0;     // Paths whose items stay there, because they were removed on purpose.
 };
 
 // Of several items with one path, the newest is restored. The caller needs the permissions to remove the item

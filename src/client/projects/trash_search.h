@@ -31,11 +31,16 @@ struct TrashMatch {
   std::vector<size_t> duplicate_indexes;  // Of earlier attempts of the same removal.
   uint64_t size = 0;
   uint32_t owner_id = 0;
+  // Not for a directory.
+  uint64_t allocated_bytes = 0;
+  bool has_name = false;
+  WallTime modification_time = 0;
+  Clock change_clock = 0;
 };
 
 struct TrashQuery {
   std::string path;
-  std::optional<WallTime> min_time;  // Of the removal.
+  std::optional<WallTime> min_time;  // Of TrashItem::time.
   std::optional<WallTime> max_time;
 };
 
@@ -45,6 +50,13 @@ struct TrashSearch {
   absl::node_hash_map<FileId, TrashParent> directories;
   size_t depth = 0;  // The number of names in the searched path.
 
+  bool has_min_time = false;
+
+  const TrashItem& GetItem(const TrashMatch& match) const { return items[match.item_index]; }
+  // Otherwise it is below the searched path.
+  bool IsAtPath(const TrashMatch& match) const {
+    return directories.at(GetItem(match).removal.directory_id).depth < depth;
+  }
   std::string GetPath(const TrashMatch& match) const;
 };
 

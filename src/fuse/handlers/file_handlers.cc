@@ -10,6 +10,7 @@
 #include "client/operations.h"
 #include "client/operations/open.h"
 #include "client/permissions.h"
+#include "client/projects/trash.h"
 #include "fuse/caller/cached_sizes.h"
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/caller_fences.h"
@@ -152,6 +153,9 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
                       co_await ConfirmOpen(request.session, request.GetFileId(node_id),
                                            /*expects_read=*/!HasFlag(*info, O_ACCMODE)));
   const Inode* inode = snapshot->value.FindInode();
+  // The call has a file handle, unless it opens a descriptor again through /proc.
+  if (IsKeptOnlyByTrash(request.session, *inode) && request.GetNode(node_id).handle_count == 0)
+    co_return MakeError(ESTALE);
   // The kernel has checked the permissions too, but against the previous mode if its answer raced with
   // another.
   CO_RETURN_IF_ERROR(CheckPermission(request.credentials, *inode, GetAccessMask(*info)));

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/operations.h"
+#include "client/projects/trash.h"
 #include "fuse/caller/call_age.h"
 #include "fuse/caller/caller_fences.h"
 #include "fuse/conversions.h"
@@ -113,6 +114,11 @@ Task<Result<>> HandleDotLookup(Request& request, fuse_ino_t node_id, std::string
   const bool has_other_node = name == "." && !known_ids.empty() && known_ids.front() != node_id;
   if (HasErrorCode(attributes, ESTALE) || has_other_node) co_return ReplyStale(request);
   CO_RETURN_IF_ERROR(attributes);
+  if (attributes->link_count == 0 && known_ids.empty()) {
+    const Result<InodePointer> inode = co_await ReadInode(request.session, file_id);
+    if (!inode || IsKeptOnlyByTrash(request.session, **inode) || !nodes.GetNodeIds(file_id).empty())
+      co_return ReplyStale(request);
+  }
   const NodeId found_id = nodes.AddReference(file_id);
   if (NeedsUpdateBeforeReply(request, found_id)) co_return co_await UpdateAndReplyEntry(request, found_id);
   ReplyEntry(request, found_id, *attributes);

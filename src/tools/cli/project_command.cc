@@ -99,7 +99,8 @@ Task<Result<>> ShowProject(FileClient& client, const ProjectArguments& arguments
 }
 
 Task<Result<>> ShowAllProjects(FileClient& client, bool prints_json) {
-  CO_ASSIGN_OR_RETURN(const std::vector<ProjectReport> projects, co_await ListProjects(client.session));
+  CO_ASSIGN_OR_RETURN(const std::vector<ProjectReport> projects,
+                      co_await ListProjects(client.session, client.credentials));
   if (prints_json) {
     Report reports = Report::array();
     for (const ProjectReport& project : projects) reports.push_back(MakeProjectReport(project));

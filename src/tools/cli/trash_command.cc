@@ -20,9 +20,11 @@ struct TrashArguments {
   std::optional<std::string> until_text;
   std::optional<std::string> destination_path;
   bool prints_json = false;
+  bool restores_all = false;
 };
 
 constexpr const char* kRemovalTimeFormat = "%Y-%m-%d %H:%M:%E6S";
+constexpr uint64_t kMaxPrintedOmissionCount = 20;
 
 Task<Result<TrashSearch>> SearchArguments(FileClient& client, const TrashArguments& arguments) {
   TrashQuery query{arguments.path};
@@ -50,7 +52,7 @@ void PrintTrashJson(const TrashSearch& search) {
         {"type", GetItemTypeName(item.type)},
         {"size", match.size},
         {"owner_id", match.owner_id},
-        {"removed_at", absl::FormatTime(absl::FromUnixNanos(removal.time), absl::UTCTimeZone())},
+        {"removed_at", absl::FormatTime(absl::FromUnixNanos(item.time), absl::UTCTimeZone())},
         {"removed_by_user_id", removal.user_id},
         {"removed_by_user", names.GetName(removal.user_id)},
         {"removed_by_host", removal.host_name},
@@ -68,7 +70,7 @@ void PrintTrashTable(const TrashSearch& search) {
   for (const TrashMatch& match : search.matches) {
     const TrashItem& item = search.items[match.item_index];
     const Removal& removal = item.removal;
-    fmt::print(kFormat, absl::FormatTime(kRemovalTimeFormat, absl::FromUnixNanos(removal.time), zone),
+    fmt::print(kFormat, absl::FormatTime(kRemovalTimeFormat, absl::FromUnixNanos(item.time), zone),
                removal.is_replacement ? "replaced" : "removed",
                EscapeName(names.GetName(removal.user_id) + "@" + removal.host_name),
                S_ISDIR(item.type) ? "-" : FormatBytes(match.size), EscapeName(search.GetPath(match)),
@@ -97,7 +99,13 @@ Task<Result<Location>> ResolveRestoreDestination(FileClient& client, const std::
 }
 
 Task<Result<>> RunTrashRestore(FileClient& client, const TrashArguments& arguments) {
-  RestoreOptions options{.count_file = [&] { ++client.file_count; },
+  uint64_t omission_count = 0;
+  const auto report_omission = [&](const std::string& path) {
+    if (++omission_count <= kMaxPrintedOmissionCount) fmt::print("Left out {}\n", EscapeName(path));
+  };
+  RestoreOptions options{.restores_all = arguments.restores_all,
+                         .report_omission = report_omission,
+                         .count_file = [&] { ++client.file_count; },
                          .report_failure =
                              [](const std::string& path, const Error& error) {
                                fmt::print(stderr, "mendfs: {}\n", FormatError(AddPath(path, error)));
@@ -119,9 +127,15 @@ Task<Result<>> RunTrashRestore(FileClient& client, const TrashArguments& argumen
         "{} files stay in the trash, because other files have their names. --to restores them elsewhere.\n",
         counts.superseded_count);
   }
+  if (counts.omitted_count > 0) {
+    fmt::print(
+        "{} paths were left out, because they seem to have been removed on purpose. Name one, or pass --all, "
+        "to restore it.\n",
+        counts.omitted_count);
+  }
   if (counts.failure_count > 0)
     co_return MakeError(ECANCELED, "{} items were not restored, and stay in the trash", counts.failure_count);
-  if (counts.superseded_count > 0 && counts.file_count + counts.directory_count == 0)
+  if (counts.superseded_count + counts.omitted_count > 0 && counts.file_count + counts.directory_count == 0)
     co_return MakeError(EEXIST, "nothing was restored");
   co_return {};
 }
@@ -160,6 +174,8 @@ void AddTrashCommand(CLI::App& app) {
       trash, "restore", "Put back what was removed at or below a path", arguments);
   restore.add_option("--to", arguments->destination_path, "Restore PATH under this path instead")
       ->type_name("PATH");
+  restore.add_flag("--all", arguments->restores_all,
+                   "Also restore what was removed on purpose, such as journals and lock files");
   restore.footer("Replaces no file. Of several versions of a file, the one that was removed last returns.");
 }
 
