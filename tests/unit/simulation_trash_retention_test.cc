@@ -219,6 +219,21 @@ TEST_P(SpacePurgeRuleTest, OnlyOneOfTwoKeepersPurges) {
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutRule, SpacePurgeRuleTest, testing::Bool());
 
+TEST_F(SpacePurgeTest, FastWriterWaitsForThePurge) {
+  const auto scenario = [&]() -> Task<> {
+    co_await AddItems();
+    // More than the disks hold.
+    for (int index = 0; index < 20; ++index) {
+      const FileId file_id = co_await AddFile("/show/cache", std::string(kFileBytes, 'x'));
+      for (int count = 0; count < 10; ++count)
+        ExpectValue(co_await Write(session_, {}, file_id, {}, Buffer::Copy(std::string(kFileBytes, 'x'))));
+      co_await RemoveTree("/show/cache");
+    }
+    EXPECT_GT(hooks_.branch_counts["change waits for the purge of the trash"], 0);
+  };
+  RunScenario(scenario());
+}
+
 TEST_F(SpacePurgeTest, KeepsAnOldItemWhoseFileHasAYoungOne) {
   const auto scenario = [&]() -> Task<> {
     const FileId project_id = co_await AddProject("/shared", {.trash_seconds = kWeekSeconds});

@@ -344,7 +344,9 @@ TEST_P(TrashRuleTest, ItemsExpireOnTimeAlsoFromClientsWithWrongClocks) {
     EXPECT_EQ((co_await ListTrash("/show")).size(), GetParam() ? 2 : 3);
     if (GetParam()) co_return;
     co_await Sleep(10s);
-    EXPECT_THAT(co_await ListTrash("/show"), ElementsAre("/show/24"));
+    EXPECT_THAT(co_await ListTrash("/show"), IsEmpty());
+    file_ids.push_back(co_await AddFile("/show/last", "frame"));
+    co_await RemoveTree("/show/last");
     // Another server takes over the purge.
     const size_t set_index = session_.cluster.GetSetIndexOfKey(MakeEntryKey(kRootId, kRegistryName));
     GetServer(set_index * kReplicaCount).Crash(CrashType::kProcess);

@@ -5,6 +5,7 @@
 #include "client/operations.h"
 #include "client/permissions.h"
 #include "client/projects/quota.h"
+#include "client/projects/trash_space.h"
 
 namespace mendfs {
 
@@ -33,8 +34,8 @@ Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& c
       return MakeError(ECANCELED);
     RETURN_IF_ERROR(CheckExtentLimit(current));
     ASSIGN_OR_RETURN(const uint32_t mode, GetModeAfterWrite(credentials, GetPermissions(current)));
-    RETURN_IF_ERROR(proposal.RequireSpace());
     charge = MakeWriteCharge(current, {written_offset, written_offset + bytes.GetSize()});
+    RETURN_IF_ERROR(proposal.RequireSpace());
     if (!is_charged) RETURN_IF_ERROR(TryChargeQuota(session, charge));
     is_charged = true;
     AddDataEdit(proposal, written_offset, bytes);
@@ -46,6 +47,9 @@ Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& c
   UploadLimiter::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadLimiter());
   co_await permit.Acquire(bytes.GetSize());
   Result<> result = co_await EditFile(session, file_id, write, fence, std::move(condition.reservation));
+  if (HasErrorCode(result, ENOSPC) &&
+      co_await WaitForTrashSpace(session, charge.project_id, MakeInodeKey(file_id)))
+    result = co_await EditFile(session, file_id, write, fence);
   if (HasErrorCode(result, kNeedsQuotaCheck)) {
     CO_RETURN_IF_ERROR(co_await ChargeQuota(session, charge));
     is_charged = true;

@@ -6,6 +6,7 @@
 #include "client/projects/late_labels.h"
 #include "client/projects/name_creators.h"
 #include "client/projects/quota.h"
+#include "client/projects/trash_space.h"
 #include "client/transaction/entries.h"
 #include "client/transaction/entry_update.h"
 #include "client/transaction/materialize.h"
@@ -159,9 +160,9 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
     CO_RETURN_IF_ERROR(co_await ChargeNewFile(session, key, *directory, existing_link));
   const CreateRequest request{session,    credentials,   location,  file,      key,
                               *directory, existing_link, keep_open, start_time};
-  co_return co_await session.file_ids.PlaceFile(
-      GetSlot(key), ChooseShardCount(session, location.directory_id, file),
-      [&](FileId file_id) { return AttemptCreate(request, file_id); });
+  const uint32_t shard_count = ChooseShardCount(session, location.directory_id, file);
+  const auto attempt = [&](FileId file_id) { return AttemptCreate(request, file_id); };
+  co_return co_await PlaceFileInProject(session, directory->project_id, key, shard_count, attempt);
 }
 
 }  // namespace mendfs

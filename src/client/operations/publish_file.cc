@@ -7,6 +7,7 @@
 #include "client/operations/link.h"
 #include "client/permissions.h"
 #include "client/projects/quota.h"
+#include "client/projects/trash_space.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -154,7 +155,7 @@ Task<Result<Attributes>> WriteAndLink(Session& session, const Credentials& crede
     co_return co_await session.proposer.Update(inode_key, create_inode);
   };
   CO_RETURN_IF_ERROR(
-      MarkNotApplied(co_await session.file_ids.PlaceFile(GetSlot(request.entry_key), 1, store_file)));
+      MarkNotApplied(co_await PlaceFileInProject(session, project_id, request.entry_key, 1, store_file)));
   if (!is_complete) {
     CO_RETURN_IF_ERROR(co_await WriteRemainingChunks(session, reader, request.file_id, chunk, copy));
     CO_ASSIGN_OR_RETURN(attributes, co_await GetAttributes(session, request.file_id));
