@@ -28,6 +28,7 @@ An item has only its directory's id, since a mount knows no path. A search there
 ## Expiry
 
 The wall clock of a client can be days behind, which would delete its removals at once. The logical clock jumps ahead at each restart of a server. An item therefore expires when both agree, or at twice its time by the logical clock.
+That still counted outages beside a running mount, so [recorded uptime](bugs/trash-expires-early.md) has replaced it.
 
 One server purges all projects. That keeps the order by age across projects when space is short, and a cluster without projects polls nothing. Its rate was not measured. If it becomes the limit, each set can purge the shards that it stores.
 
