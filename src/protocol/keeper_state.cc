@@ -36,6 +36,7 @@ ClockGap SumGapsSince(const std::vector<ClockGap>& gaps, Clock clock) {
   for (ClockGap gap : gaps) {
     if (gap.end_clock <= clock) continue;
     gap.duration = std::min(gap.duration, gap.end_clock - clock);
+    gap.wall_deficit = std::min(gap.wall_deficit, gap.duration);
     AddToGap(gap, sum);
   }
   return sum;
@@ -77,7 +78,10 @@ WallTime KeeperState::CorrectWallTime(Clock clock, WallTime time, Duration toler
   const auto min_time = static_cast<WallTime>(SubtractSaturating(estimate, sum.wall_surplus));
   const auto max_time = static_cast<WallTime>(AddClockDurations(estimate, sum.wall_deficit));
   const bool is_possible = time >= min_time - tolerance.count() && time <= max_time + tolerance.count();
-  return is_possible ? time : std::clamp(time, min_time, max_time);
+  if (is_possible) return time;
+  return sum.wall_surplus == kMaxClock
+             ? max_time
+             : static_cast<WallTime>(SubtractSaturating(max_time, sum.wall_surplus));
 }
 
 std::string EncodeKeeperState(const KeeperState& state) {

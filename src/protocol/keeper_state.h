@@ -40,7 +40,7 @@ struct KeeperState {
   void AddUptime(const UptimeInterval& interval);
   // The time that the cluster has run from `clock` to end_clock, or less.
   Duration GetUptimeSince(Clock clock) const;
-  // Returns `time`, which a host has read from its wall clock at `clock`, or the nearest possible time if it
+  // Returns `time`, which a host has read from its wall clock at `clock`, or an estimate if it
   // is wrong by more than `tolerance`. end_time is the reference.
   WallTime CorrectWallTime(Clock clock, WallTime time, Duration tolerance) const;
 };

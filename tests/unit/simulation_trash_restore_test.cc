@@ -109,7 +109,10 @@ TEST_F(RestoreTest, LeavesOutWhatWasRemovedBeforeItsSiblingsChanged) {
     }
     EXPECT_EQ((co_await Restore("/show/shot")).omitted_count, 4);
     EXPECT_THAT(co_await ListNames("/show/shot"), ElementsAre("frame", "notes.db"));
-    EXPECT_EQ((co_await Restore("/show/shot", {}, {.restores_all = true})).file_count, 3);
+    EXPECT_EQ((co_await Restore("/show/shot", {}, {.restores_all = true})).failure_count, 0);
+    EXPECT_THAT(co_await ListNames("/show/shot"),
+                ElementsAre("draft", "frame", "index.lock", "notes.db", "scratch"));
+    EXPECT_THAT(co_await ListTrash("/show"), IsEmpty());
   };
   RunScenario(scenario());
 }

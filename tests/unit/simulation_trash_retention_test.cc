@@ -32,6 +32,8 @@ class RetentionRun : public testing::TestWithParam<bool>, public ProjectRun {
     co_await Sleep(duration);
     for (SimulatedServer& server : cluster_.servers) server.Start();
     EXPECT_TRUE(co_await WaitForHeal(session_));
+    // A change passes the client's clock on.
+    co_await AddFile("/other", "content");
   }
 };
 

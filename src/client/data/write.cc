@@ -47,8 +47,9 @@ Task<Result<uint64_t>> WriteConditionally(Session& session, const Credentials& c
   UploadLimiter::Permit permit(session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetUploadLimiter());
   co_await permit.Acquire(bytes.GetSize());
   Result<> result = co_await EditFile(session, file_id, write, fence, std::move(condition.reservation));
-  if (HasErrorCode(result, ENOSPC) &&
-      co_await WaitForTrashSpace(session, charge.project_id, MakeInodeKey(file_id)))
+  std::optional<TimePoint> space_deadline;
+  while (HasErrorCode(result, ENOSPC) &&
+         co_await WaitForTrashSpace(session, charge.project_id, MakeInodeKey(file_id), space_deadline))
     result = co_await EditFile(session, file_id, write, fence);
   if (HasErrorCode(result, kNeedsQuotaCheck)) {
     CO_RETURN_IF_ERROR(co_await ChargeQuota(session, charge));
