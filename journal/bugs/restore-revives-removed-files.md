@@ -16,7 +16,7 @@ Items form series by remover. The accident is the latest series that removed the
 | Names | A hot journal or a WAL that `rm -r` has removed must return, and so must `Cargo.lock`. |
 | The process instead of the thread | It needs a read of `/proc` for each create. A journal that another thread has removed is recognized because its series has nothing else. |
 
-Intent cannot be known, so some cases remain wrong in the harmless direction or the reported one. A file that the accident's own thread had removed on purpose within 30 s returns, unless it has one of the listed suffixes.
+Intent cannot be known, so some cases remain wrong in the harmless direction or the reported one. A file that the accident's own thread had removed on purpose within 30 s returns, unless it has one of the listed suffixes. So does an earlier item whose only changed sibling has changed again since the accident.
 The first part of an interrupted `rm -r` is left out, and reported, where a job has written in the directory before the second part. `--since` returns it.
 
 **Test.** `RestoreTest.LeavesOut*` and `Returns*`, and `studio/restore_rolls_back_a_database_commit.py`.

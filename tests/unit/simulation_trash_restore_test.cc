@@ -99,7 +99,7 @@ TEST_F(RestoreTest, LeavesOutWhatWasRemovedBeforeItsSiblingsChanged) {
     co_await AddDirectory("/show/shot/draft");
     co_await CreateFile("/show/shot/draft/frame", kJob);
     co_await RemoveTree("/show/shot/draft", kShell);
-    co_await AppendByte("/show/shot/notes.db");
+    co_await AppendByte("/show/shot/frame");
     co_await RemoveTree("/show/shot/frame", kFirstRm);
     // A job goes on after the accident.
     for (const char* name : {"/show/shot/scratch", "/show/shot/index.lock"}) {

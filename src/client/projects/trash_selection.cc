@@ -33,11 +33,14 @@ bool IsJournal(const TrashItem& item) {
   return S_ISREG(item.type) && !FindDatabaseName(item.removal.name).empty();
 }
 
+bool HasTemporaryName(const TrashItem& item) {
+  const auto has_suffix = [&](std::string_view suffix) { return item.removal.name.ends_with(suffix); };
+  return IsJournal(item) || std::ranges::any_of(kTemporarySuffixes, has_suffix);
+}
+
 // A journal, or a temporary or lock file of the program that has removed it.
 bool IsTransient(const TrashItem& item) {
-  const auto has_suffix = [&](std::string_view suffix) { return item.removal.name.ends_with(suffix); };
-  return IsJournal(item) ||
-         (item.removal.is_by_creator && std::ranges::any_of(kTemporarySuffixes, has_suffix));
+  return IsJournal(item) || (item.removal.is_by_creator && HasTemporaryName(item));
 }
 
 // Consecutive removals by one thread or session.
@@ -149,7 +152,7 @@ class RemovalClassifier {
     if (series.is_transient || (IsJournal(item) && item.removal.is_by_creator)) return Verdict::kIntended;
     const bool is_accident = series_index == accident_index_;
     if (IsJournal(item) && is_accident) return Verdict::kDependsOnDatabase;
-    if (IsTransient(item)) return Verdict::kDependsOnSiblings;
+    if (is_accident ? IsTransient(item) : HasTemporaryName(item)) return Verdict::kDependsOnSiblings;
     if (is_accident) return Verdict::kAccidental;
     if (series.is_cleanup && !series_[accident_index_].is_cleanup)
       return series_index == latest_index_ ? Verdict::kDependsOnSiblings : Verdict::kIntended;
