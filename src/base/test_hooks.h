@@ -186,6 +186,9 @@ enum class SafetyRule : uint8_t {
   kRenameLabelsFile,               // A new project misses a file that is renamed during its walk.
   kLabelingWaitsForCalls,          // It misses a file whose create has read the directory before the walk.
   kSlowCallChecksProject,          // The same for a create that outlasts that wait.
+  kSlowCallRereadsDirectory,       // A paused call commits long after a chmod, and skips a new trash.
+  kReaderDecidesOwnRename,         // A rename commits after EIO, while its source is being written again.
+  kReaderFollowsPendingLink,       // A link that fails raises the link count.
   kLabelCheckPrecedesSettling,     // The same if the client or server that checks the label dies.
   kLabelingRepeatsAfterMove,       // It misses a directory that is renamed during its walk.
   kLabelingFollowsMovedDirectory,  // It includes a directory that has left its tree.

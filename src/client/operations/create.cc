@@ -5,6 +5,7 @@
 #include "client/permissions.h"
 #include "client/projects/late_labels.h"
 #include "client/projects/quota.h"
+#include "client/transaction/directory_snapshot.h"
 #include "client/transaction/entries.h"
 #include "client/transaction/entry_update.h"
 #include "client/transaction/materialize.h"
@@ -78,11 +79,12 @@ struct CreateRequest {
   std::optional<Link>* existing_link;
   std::shared_ptr<void>* keep_open;
   TimePoint start_time;
+  bool may_read_again;  // The directory.
 };
 
 Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file_id) {
-  const auto& [session, credentials, location, file, key, directory, existing_link, keep_open, start_time] =
-      request;
+  const auto& [session, credentials, location, file, key, directory, existing_link, keep_open, start_time,
+               may_read_again] = request;
   CO_RETURN_IF_ERROR(CheckNewMode(credentials, directory, file.mode));
   if (S_ISDIR(file.mode)) {
     // A directory that cannot be materialized is refused before it commits.
@@ -118,6 +120,7 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
       session, key, {.condition = NameCondition::kAbsent, .existing_link = existing_link},
       [&](Proposal& proposal, const Entry& /*entry*/) -> Result<> {
         if (proposal.IsDirectoryRemoved()) return MakeError(ENOENT, "the directory has been removed");
+        if (may_read_again && IsDirectoryReadOutdated(session, start_time)) return MakeError(ECANCELED);
         RETURN_IF_ERROR(CheckPermission(credentials, directory, kDirectoryChangeMask));
         if ((S_ISCHR(file.mode) || S_ISBLK(file.mode)) && !IsPrivilegedCall(credentials))
           return MakeError(EPERM);
@@ -140,12 +143,11 @@ Task<Result<Attributes>> AttemptCreate(const CreateRequest& request, FileId file
   co_return attributes;
 }
 
-}  // namespace
-
-Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
-                                const NewFile& file, std::optional<Link>* existing_link,
-                                std::shared_ptr<void>* keep_open) {
-  CO_RETURN_IF_ERROR(CheckNewFile(file));
+// With `may_read_again`, fails with ECANCELED if its read of the directory is outdated.
+Task<Result<Attributes>> ReadDirectoryAndCreate(Session& session, const Credentials& credentials,
+                                                const Location& location, const NewFile& file,
+                                                std::optional<Link>* existing_link,
+                                                std::shared_ptr<void>* keep_open, bool may_read_again) {
   const TimePoint start_time = session.scheduler.GetTime();
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) co_return MakeError(EEXIST);
@@ -155,11 +157,25 @@ Task<Result<Attributes>> Create(Session& session, const Credentials& credentials
     co_await session.cluster.GetMapRefresher().FetchNow();
   if (directory->project_id != 0)
     CO_RETURN_IF_ERROR(co_await ChargeNewFile(session, key, *directory, existing_link));
-  const CreateRequest request{session,    credentials,   location,  file,      key,
-                              *directory, existing_link, keep_open, start_time};
+  const CreateRequest request{session,    credentials,   location,  file,       key,
+                              *directory, existing_link, keep_open, start_time, may_read_again};
   co_return co_await session.file_ids.PlaceFile(
       GetSlot(key), ChooseShardCount(session, location.directory_id, file),
       [&](FileId file_id) { return AttemptCreate(request, file_id); });
+}
+
+}  // namespace
+
+Task<Result<Attributes>> Create(Session& session, const Credentials& credentials, const Location& location,
+                                const NewFile& file, std::optional<Link>* existing_link,
+                                std::shared_ptr<void>* keep_open) {
+  CO_RETURN_IF_ERROR(CheckNewFile(file));
+  for (int count = 0;; ++count) {
+    const bool may_read_again = count < kMaxDirectoryRereadCount;
+    Result<Attributes> result = co_await ReadDirectoryAndCreate(session, credentials, location, file,
+                                                                existing_link, keep_open, may_read_again);
+    if (!may_read_again || !HasErrorCode(result, ECANCELED)) co_return result;
+  }
 }
 
 }  // namespace mendfs

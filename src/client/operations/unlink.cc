@@ -11,6 +11,7 @@ namespace {
 Task<Result<>> RemoveName(Session& session, const Credentials& credentials, const Location& location,
                           bool is_directory, bool settles_link_count,
                           std::function<bool()> precondition = {}) {
+  const TimePoint read_time = session.scheduler.GetTime();
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) {
     if (!is_directory) co_return MakeError(EISDIR);
@@ -28,6 +29,7 @@ Task<Result<>> RemoveName(Session& session, const Credentials& credentials, cons
                                     .is_directory = is_directory,
                                     .settles_link_count = settles_link_count,
                                     .receipt = {.id = session.proposer.MakeOperationId()},
+                                    .read_time = read_time,
                                     .precondition = precondition});
   });
 }

@@ -7,6 +7,7 @@
 #include "client/permissions.h"
 #include "client/projects/trash.h"
 #include "client/transaction/close_directory.h"
+#include "client/transaction/directory_snapshot.h"
 #include "client/transaction/displaced_file.h"
 #include "client/transaction/entry_update.h"
 #include "client/transaction/settle.h"
@@ -18,7 +19,9 @@ namespace {
 class Commit {
  public:
   Commit(Session& session, const Credentials& credentials, EntryChange change)
-      : session_(session), credentials_(credentials), change_(std::move(change)) {}
+      : session_(session), credentials_(credentials), change_(std::move(change)) {
+    if (change_.label_reads) change_.read_time = change_.label_reads->start_time;
+  }
 
   Task<Result<>> Run() {
     Receipt& receipt = change_.receipt;
@@ -34,7 +37,12 @@ class Commit {
       }
     }
     if (!result) {
-      if (result.error().code == EIO) co_return result;
+      if (result.error().code == EIO) {
+        if (change_.link && !receipt.intent_keys.empty() &&
+            GetKind(receipt.intent_keys.front()) == KeyKind::kEntry)
+          session_.recent_names.undecided_intent_ids.insert(receipt.id);
+        co_return result;
+      }
       closed_guard_keys_.insert(closed_guard_keys_.end(), receipt.intent_keys.begin(),
                                 receipt.intent_keys.end());
       co_await WithdrawIntents(session_, closed_guard_keys_, receipt.id);
@@ -114,6 +122,10 @@ class Commit {
     const Result<> result = co_await UpdateEntry(
         session_, change_.key, options,
         [this](Proposal& proposal, const Entry& entry) { return Mutate(proposal, entry); });
+    if (std::exchange(needs_directories_, false) && HasErrorCode(result, kNeedsDisplacementCheck)) {
+      CO_RETURN_IF_ERROR(co_await ReadDirectoriesAgain());
+      co_return result;
+    }
     const std::optional<Link>& displaced = change_.receipt.displaced_link;
     if (!HasErrorCode(result, kNeedsDisplacementCheck) || !displaced) co_return result;
     if (!closed_guard_keys_.empty()) co_return MakeError(ECANCELED);
@@ -123,6 +135,28 @@ class Commit {
     const bool needs_entry =
         check_result_ || HasErrorCode(check_result_, EPERM) || HasErrorCode(check_result_, ENOTEMPTY);
     co_return needs_entry ? result : check_result_;
+  }
+
+  // The mutator checks the permissions of the destination.
+  Task<Result<>> ReadDirectoriesAgain() {
+    CountBranch("commit reads its directories again");
+    ++reread_count_;
+    change_.read_time = session_.scheduler.GetTime();
+    const FileId directory_id = GetFileId(change_.key);
+    const Result<InodePointer> directory = MarkNotApplied(co_await ReadInode(session_, directory_id));
+    if (HasErrorCode(directory, ESTALE)) co_return MakeError(ENOENT, "the directory has been removed");
+    CO_RETURN_IF_ERROR(directory);
+    const Inode& previous = *change_.directory;
+    if (closed_guard_keys_.empty() && ((*directory)->project_id != previous.project_id ||
+                                       GetPermissions(**directory) != GetPermissions(previous)))
+      checked_link_id_.reset();
+    change_.directory = *directory;
+    if (!change_.label_reads || change_.label_reads->source.directory_id == directory_id) co_return {};
+    const Result<InodePointer> source =
+        MarkNotApplied(co_await ReadInode(session_, change_.label_reads->source.directory_id));
+    if (HasErrorCode(source, ESTALE)) co_return MakeError(ECANCELED);
+    CO_RETURN_IF_ERROR(source);
+    co_return CheckPermission(credentials_, **source, kDirectoryChangeMask);
   }
 
   Task<Result<>> CheckDisplacement(Link link) {
@@ -177,6 +211,16 @@ class Commit {
     if (entry.link && change_.mode == RenameMode::kNoReplace) return MakeError(EEXIST);
     RETURN_IF_ERROR(MakeResult(change_.error_code));
     if (change_.precondition && !change_.precondition()) return MakeError(EAGAIN);
+    needs_directories_ = change_.read_time && reread_count_ < kMaxDirectoryRereadCount &&
+                         IsDirectoryReadOutdated(session_, *change_.read_time);
+    if (needs_directories_) {
+      // In a race, the operation keeps its turn.
+      if (session_.cluster.GetSetOfKey(MakeInodeKey(GetFileId(change_.key))).HasQuorum()) {
+        reservation_ = std::make_shared<CompletionSignal>(session_.scheduler);
+        proposal.ReserveKey(reservation_);
+      }
+      return MakeError(kNeedsDisplacementCheck);
+    }
     receipt.displaced_link = entry.link;
     if (entry.link) {
       receipt.displaced_link->removal.clear();
@@ -208,6 +252,8 @@ class Commit {
   Session& session_;
   const Credentials& credentials_;
   EntryChange change_;
+  bool needs_directories_ = false;
+  int reread_count_ = 0;
   std::optional<OperationId> checked_link_id_;
   Result<> check_result_;
   std::shared_ptr<CompletionSignal> reservation_;

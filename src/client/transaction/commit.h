@@ -23,7 +23,10 @@ struct EntryChange {
   int error_code = 0;
   Receipt receipt;                        // The id, and the caller's part of the remaining work.
   std::optional<LabelReads> label_reads;  // If the file of `link` belongs to the project of `directory`.
-  std::function<bool()> precondition;     // Optional. See UnlinkIf.
+  // Precedes the read of `directory`, unless `label_reads` has that time. Without either, it is not read
+  // again.
+  std::optional<TimePoint> read_time;
+  std::function<bool()> precondition;  // Optional. See UnlinkIf.
 };
 
 // Commits the change and arranges its settling. If it certainly did not commit, withdraws the intents of the

@@ -19,6 +19,25 @@ Task<Result<>> RemoveDisplacedLinks(Session& session, FileId file_id, const Key&
   co_return {};
 }
 
+// The result lacks a link that has been announced and has not committed.
+Task<Result<SnapshotPointer>> ReadCommittedLinks(Session& session, FileId file_id) {
+  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await ReadInodeSnapshot(session, file_id));
+  if (!HasPendingName(snapshot->value) || !IsEnabled(SafetyRule::kReaderFollowsPendingLink))
+    co_return snapshot;
+  CountBranch("reader met a pending link");
+  const Intent intent = snapshot->value.intent.value_or(Intent());
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer commit, co_await session.reader.Read(intent.commit_key));
+  if (commit->value.GetEntry().FindReceipt(intent.id) != nullptr) co_return snapshot;
+  // The receipt is missing before the commit, and again after the intent is settled. A newer intent has begun
+  // during this call, so the call may precede its commit.
+  CO_ASSIGN_OR_RETURN(snapshot, co_await ReadInodeSnapshot(session, file_id));
+  if (!HasPendingName(snapshot->value)) co_return snapshot;
+  const auto committed = std::make_shared<Snapshot>(*snapshot);
+  committed->value.GetOrCreate<Inode>().EraseLinkId(snapshot->value.intent.value_or(Intent()).id);
+  committed->lease_expiry = TimePoint::min();
+  co_return committed;
+}
+
 }  // namespace
 
 void DisplacedFile::AnnounceUnlink(const Key& commit_key, OperationId commit_id, const Link& link) {
@@ -90,9 +109,14 @@ Task<Result<InodePointer>> ReadInodeAfterUnlinks(Session& session, FileId file_i
   co_return InodePointer(snapshot, snapshot->value.FindInode());
 }
 
+bool HasPendingName(const Value& inode_value) {
+  return inode_value.intent && HasLink(inode_value, inode_value.intent->id) &&
+         std::ranges::count(inode_value.FindInode()->trash_link_ids, inode_value.intent->id) == 0;
+}
+
 Task<Result<SnapshotPointer>> ReadSnapshotAfterUnlinks(Session& session, FileId file_id) {
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadInodeSnapshot(session, file_id));
-  if (snapshot->unlink_commit_keys.empty() || snapshot->value.IsOrphan() ||
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await ReadCommittedLinks(session, file_id));
+  if (snapshot->unlink_commit_keys.empty() || (snapshot->value.IsOrphan() && !snapshot->value.intent) ||
       !IsEnabled(SafetyRule::kReaderFollowsAnnouncedUnlink))
     co_return snapshot;
   CountBranch("reader follows an announced unlink");
@@ -102,7 +126,7 @@ Task<Result<SnapshotPointer>> ReadSnapshotAfterUnlinks(Session& session, FileId 
         co_await RemoveDisplacedLinks(session, file_id, commit_key, entry->value.GetEntry().receipts));
   }
   // Also without a receipt, which may have been settled and dropped since the first read.
-  co_return co_await ReadInodeSnapshot(session, file_id);
+  co_return co_await ReadCommittedLinks(session, file_id);
 }
 
 bool HasLink(const Value& inode_value, OperationId link_id) {

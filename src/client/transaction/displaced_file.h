@@ -37,6 +37,8 @@ void PrepareDisplacement(Session& session, FileId file_id);
 // Like ReadInode, but the links and the change time include every rename over the file that has returned.
 Task<Result<InodePointer>> ReadInodeAfterUnlinks(Session& session, FileId file_id);
 Task<Result<SnapshotPointer>> ReadSnapshotAfterUnlinks(Session& session, FileId file_id);
+// Whether the inode counts a name that may not have committed. The two functions above omit it unless it has.
+bool HasPendingName(const Value& inode_value);
 
 bool HasLink(const Value& inode_value, OperationId link_id);
 // Fences the renames that have announced `unlink`, and removes the link if one of them has committed.

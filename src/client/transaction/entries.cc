@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "client/permissions.h"
 #include "client/projects/project_cache.h"
+#include "client/transaction/intent_decision.h"
 #include "client/transaction/materialize.h"
 #include "rpc/retry.h"
 
@@ -13,6 +14,13 @@ Task<Result<SnapshotPointer>> FollowIntents(Session& session, const Key& key, Sn
   while (const std::optional<Intent> intent = snapshot->value.intent) {
     if (session.recent_names.IsPrediction(key, *intent)) break;
     CountBranch("reader met an intent");
+    // A program that finds its source after EIO may write to it again, so the rename must not commit later.
+    if (session.recent_names.undecided_intent_ids.contains(intent->id) &&
+        IsEnabled(SafetyRule::kReaderDecidesOwnRename)) {
+      CountBranch("reader decides an own rename");
+      CO_RETURN_IF_ERROR(MarkNotApplied(co_await FenceIntent(session, *intent)));
+      session.recent_names.undecided_intent_ids.erase(intent->id);
+    }
     CO_ASSIGN_OR_RETURN(const SnapshotPointer commit, co_await session.reader.Read(intent->commit_key));
     if (commit->value.GetEntry().FindReceipt(intent->id) != nullptr) co_return nullptr;
     if (!IsEnabled(SafetyRule::kReaderRereadsSource)) break;

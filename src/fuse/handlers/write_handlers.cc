@@ -24,6 +24,9 @@
 namespace mendfs::fuse {
 namespace {
 
+// The kernel splits a call with one buffer into larger parts.
+constexpr size_t kMinSplitAppendBytes = kMaxAtomicBytes / 2;
+
 struct WriteTarget {
   uint64_t offset = 0;  // For an append, only the size that the kernel saw last.
   bool is_append = false;
@@ -122,7 +125,14 @@ Task<Result<>> ApplyWrite(Request& request, NodeId node_id, FileInfo info, Write
 
 Task<Result<>> WriteAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
                              Buffer bytes) {
+  if (std::exchange(request.adapter.open_files.Get(info->fh).has_hidden_append_error, false))
+    co_return MakeError(EIO, "the previous append to file {} may have stored more than it returned",
+                        request.GetFileId(node_id));
   const Result<> result = co_await ApplyWrite(request, node_id, info, target, bytes);
+  // The kernel drops the error of a later part of a call, and the program would append that part again.
+  OpenFile& file = request.adapter.open_files.Get(info->fh);
+  file.has_hidden_append_error = file.may_continue_append && HasErrorCode(result, EIO);
+  file.may_continue_append = result && target.is_append && bytes.GetSize() >= kMinSplitAppendBytes;
   request.adapter.open_files.Get(info->fh).writers->expects_rollback = !result && HasFlag(*info, O_DIRECT);
   CO_RETURN_IF_ERROR(result);
   ReplyWrite(request, node_id, target, bytes.GetSize());

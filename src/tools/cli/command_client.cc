@@ -8,9 +8,14 @@ Result<std::unique_ptr<CommandClient>> CommandClient::Connect(const std::filesys
                                                               Role role) {
   ASSIGN_OR_RETURN(Config config, LoadConfig(config_path));
   ASSIGN_OR_RETURN(NetworkOptions options, config.MakeNetworkOptions(role));
-  auto client = std::make_unique<CommandClient>(std::move(config), std::move(options));
-  if (CanClockPauseAlone(client->config.cluster_map)) client->session.reader.DisableLeases();
-  return client;
+  return std::make_unique<CommandClient>(std::move(config), std::move(options));
+}
+
+CommandClient::CommandClient(Config config, NetworkOptions options)
+    : config(std::move(config)),
+      network(loop, std::move(options)),
+      session(loop, network, this->config.cluster_map) {
+  if (CanClockPauseAlone(this->config.cluster_map)) session.reader.DisableLeases();
 }
 
 Result<HealSummary> CommandClient::FetchSummary() {

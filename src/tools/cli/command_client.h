@@ -17,10 +17,7 @@ struct CommandClient {
   static Result<std::unique_ptr<CommandClient>> Connect(const std::filesystem::path& config_path,
                                                         Role role = Role::kAdmin);
 
-  CommandClient(Config config, NetworkOptions options)
-      : config(std::move(config)),
-        network(loop, std::move(options)),
-        session(loop, network, this->config.cluster_map) {}
+  CommandClient(Config config, NetworkOptions options);
 
   // Also calls ExtendConfig.
   Result<HealSummary> FetchSummary();

@@ -3,6 +3,7 @@
 
 #include "base/task_group.h"
 #include "client/operations/unlink.h"
+#include "client/transaction/directory_snapshot.h"
 #include "client/transaction/entries.h"
 #include "rpc/retry.h"
 #include "tools/cli/file_client.h"
@@ -111,12 +112,21 @@ class TreeRemoval {
     });
   }
 
-  Task<Result<>> RemoveListedFile(Location location, size_t depth) {
-    const Result<> result = co_await RetryWhile(client_.session.cluster, EAGAIN, [&]() -> Task<Result<>> {
-      CO_ASSIGN_OR_RETURN(const std::vector<LeasedName> names, co_await LeasePath(depth));
-      co_return co_await UnlinkIf(client_.session, client_.credentials, location,
-                                  [&] { return AreUnchanged(names); });
+  // Fails with EAGAIN if the path may have changed since its check.
+  Task<Result<>> UnlinkBelowPath(const Location& location, size_t depth) {
+    Session& session = client_.session;
+    const TimePoint check_time = session.scheduler.GetTime();
+    CO_ASSIGN_OR_RETURN(const std::vector<LeasedName> names, co_await LeasePath(depth));
+    const bool is_leased = names.size() == std::min(depth, kMaxLeasedDepth);
+    co_return co_await UnlinkIf(session, client_.credentials, location, [&] {
+      return AreUnchanged(names) &&
+             (is_leased || depth > kMaxLeasedDepth || !IsDirectoryReadOutdated(session, check_time));
     });
+  }
+
+  Task<Result<>> RemoveListedFile(Location location, size_t depth) {
+    const Result<> result = co_await RetryWhile(client_.session.cluster, EAGAIN,
+                                                [&] { return UnlinkBelowPath(location, depth); });
     ++client_.file_count;
     co_return HasErrorCode(result, ENOENT) ? Result<>() : AddPath(location.name, result);
   }
