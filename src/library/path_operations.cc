@@ -6,6 +6,7 @@
 #include <iterator>
 #include <type_traits>
 
+#include "client/directory/read_directory.h"
 #include "client/inodes.h"
 #include "client/locks/executables.h"
 #include "client/operations.h"
@@ -213,7 +214,7 @@ Task<Result<std::vector<DirectoryEntry>>> ListEntries(const ClientCall& call,
   std::vector<DirectoryEntry> entries;
   DirectoryCursor cursor;
   while (true) {
-    CO_ASSIGN_OR_RETURN(auto page, co_await ReadDirectory(call.GetSession(), directory.file_id, cursor));
+    CO_ASSIGN_OR_RETURN(auto page, co_await ReadDirectoryNames(call.GetSession(), directory.file_id, cursor));
     if (page.empty()) co_return entries;
     std::ranges::move(page, std::back_inserter(entries));
   }

@@ -126,7 +126,7 @@ Task<> WriteBuffer::ApplyWrites(FileId file_id, std::shared_ptr<File> file) {
                          Buffer::Adopt(std::move(write.bytes)), write.fence);
       if (!result) {
         write.writer->result = tl::unexpected(result.error());
-        if (result.error().code != ESTALE) failures_[file_id] = result.error().code;
+        if (result.error().code != ESTALE) RecordFailure(file_id, result.error().code);
       }
       if (result) refused_count = 0;
       if (!result && call.is_refused) refused_count = file->finished_count + file->writes.size();

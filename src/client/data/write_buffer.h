@@ -57,6 +57,7 @@ class WriteBuffer {
 
   // Fails with the error of a lost write, which outlives its descriptor, until ForgetFailure.
   Result<> CheckNoWriteIsLost(FileId file_id) const;
+  void RecordFailure(FileId file_id, int error_code) { failures_[file_id] = error_code; }
   // For a file that is being written again.
   void ForgetFailure(FileId file_id) { failures_.erase(file_id); }
 

@@ -175,7 +175,7 @@ Task<Result<bool>> DirectoryListing::ScanShards(Batch& batch, size_t max_bytes, 
   while (get_scanned_end() < batch.end && (batch.items.empty() || !cursor.next_name.empty())) {
     if (may_truncate) co_await WaitForLoadSlot(cursor.shard_index);
     CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
-                        co_await ReadDirectoryPage(session_, directory_id_, cursor));
+                        co_await ReadDirectoryPage(session_, directory_id_, cursor, /*needs_inodes=*/false));
     for (DirectoryEntry& entry : entries) {
       const uint64_t offset = ComputeOffset(directory_id_, entry.name);
       if (offset < batch.begin || offset >= batch.end) continue;

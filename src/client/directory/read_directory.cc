@@ -64,12 +64,12 @@ Task<Result<>> ScanShard(Session& session, Key guard_key, const std::string& fir
 
 // Returns the names that have links.
 Task<Result<std::vector<std::pair<std::string, Link>>>> ResolveCandidates(
-    Session& session, std::span<const std::pair<Key, SnapshotPointer>> candidates) {
+    Session& session, std::span<const std::pair<Key, SnapshotPointer>> candidates, bool needs_inodes) {
   std::vector<std::pair<std::string, Link>> links(candidates.size());
   const auto resolve = [&](size_t index) -> Task<Result<>> {
     const Key& key = candidates[index].first;
     CO_ASSIGN_OR_RETURN(std::optional<Link> link,
-                        co_await ResolveEntry(session, key, {}, candidates[index].second));
+                        co_await ResolveEntry(session, key, {}, candidates[index].second, needs_inodes));
     if (link) links[index] = {std::string(GetName(key)), std::move(*link)};
     co_return {};
   };
@@ -83,10 +83,21 @@ Task<Result<std::vector<std::pair<std::string, Link>>>> ResolveCandidates(
   co_return links;
 }
 
+Task<Result<std::vector<DirectoryEntry>>> ReadNonemptyPage(Session& session, FileId directory_id,
+                                                           DirectoryCursor& cursor, bool needs_inodes) {
+  const bool is_first_page = cursor.shard_index == 0 && cursor.next_name.empty();
+  std::vector<DirectoryEntry> entries;
+  while (entries.empty() && cursor.shard_index < GetShardCount(directory_id)) {
+    CO_ASSIGN_OR_RETURN(entries, co_await ReadDirectoryPage(session, directory_id, cursor, needs_inodes));
+  }
+  session.listing_prefetcher.RecordListing(directory_id, entries, is_first_page);
+  co_return entries;
+}
+
 }  // namespace
 
 Task<Result<std::vector<DirectoryEntry>>> ReadDirectoryPage(Session& session, FileId directory_id,
-                                                            DirectoryCursor& cursor) {
+                                                            DirectoryCursor& cursor, bool needs_inodes) {
   std::vector<ShardPage> pages(cursor.is_large ? 1 : GetShardCount(directory_id) - cursor.shard_index);
   TaskGroup steps(session.scheduler);
   for (uint32_t index = 0; index < pages.size(); ++index) {
@@ -108,7 +119,7 @@ Task<Result<std::vector<DirectoryEntry>>> ReadDirectoryPage(Session& session, Fi
     }
     ++next_cursor.shard_index;
   }
-  CO_ASSIGN_OR_RETURN(auto links, co_await ResolveCandidates(session, candidates));
+  CO_ASSIGN_OR_RETURN(auto links, co_await ResolveCandidates(session, candidates, needs_inodes));
   std::vector<DirectoryEntry> entries;
   entries.reserve(links.size());
   for (auto& [name, link] : links) {
@@ -124,20 +135,20 @@ Task<Result<ShardLinks>> ReadShardLinks(Session& session, Key guard_key, std::st
   ShardPage page;
   CO_RETURN_IF_ERROR(co_await ScanShard(session, std::move(guard_key), first_name, row_limit, page));
   ShardLinks result;
-  CO_ASSIGN_OR_RETURN(result.links, co_await ResolveCandidates(session, page.candidates));
+  CO_ASSIGN_OR_RETURN(result.links,
+                      co_await ResolveCandidates(session, page.candidates, /*needs_inodes=*/true));
   if (page.next_key) result.next_name = GetName(*page.next_key);
   co_return result;
 }
 
 Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(Session& session, FileId directory_id,
                                                         DirectoryCursor& cursor) {
-  const bool is_first_page = cursor.shard_index == 0 && cursor.next_name.empty();
-  std::vector<DirectoryEntry> entries;
-  while (entries.empty() && cursor.shard_index < GetShardCount(directory_id)) {
-    CO_ASSIGN_OR_RETURN(entries, co_await ReadDirectoryPage(session, directory_id, cursor));
-  }
-  session.listing_prefetcher.RecordListing(directory_id, entries, is_first_page);
-  co_return entries;
+  return ReadNonemptyPage(session, directory_id, cursor, /*needs_inodes=*/true);
+}
+
+Task<Result<std::vector<DirectoryEntry>>> ReadDirectoryNames(Session& session, FileId directory_id,
+                                                             DirectoryCursor& cursor) {
+  return ReadNonemptyPage(session, directory_id, cursor, /*needs_inodes=*/false);
 }
 
 }  // namespace mendfs

@@ -42,7 +42,7 @@ Task<Result<InodePointer>> OpenParent(Session& session, const Credentials& crede
 }
 
 Task<Result<std::optional<Link>>> ResolveEntry(Session& session, const Key& key, ReadOptions options,
-                                               SnapshotPointer snapshot) {
+                                               SnapshotPointer snapshot, bool needs_inode) {
   if (snapshot == nullptr) {
     CO_ASSIGN_OR_RETURN(snapshot, co_await session.reader.Read(key, options));
   }
@@ -51,7 +51,7 @@ Task<Result<std::optional<Link>>> ResolveEntry(Session& session, const Key& key,
     if (snapshot == nullptr) co_return std::nullopt;
   }
   const Entry& entry = snapshot->value.GetEntry();
-  if (entry.creation) CO_RETURN_IF_ERROR(co_await MaterializeEntry(session, key, entry));
+  if (entry.creation && needs_inode) CO_RETURN_IF_ERROR(co_await MaterializeEntry(session, key, entry));
   co_return entry.link;
 }
 

@@ -16,8 +16,9 @@ Task<Result<InodePointer>> OpenParent(Session& session, const Credentials& crede
 // Returns a snapshot whose link stood at some time during the call, or null if the link had moved away.
 Task<Result<SnapshotPointer>> FollowIntents(Session& session, const Key& key, SnapshotPointer snapshot);
 
-// Returns the link of the entry, whose inode is then materialized. `snapshot` is a read of the key, if any.
+// Returns the link of the entry, whose inode is then materialized, unless only its name is needed.
+// `snapshot` is a read of the key, if any.
 Task<Result<std::optional<Link>>> ResolveEntry(Session& session, const Key& key, ReadOptions options,
-                                               SnapshotPointer snapshot = nullptr);
+                                               SnapshotPointer snapshot = nullptr, bool needs_inode = true);
 
 }  // namespace mendfs

@@ -115,6 +115,8 @@ fuse_file_info AddOpenFile(const Request& request, NodeId node_id, const fuse_fi
   if (request.adapter.buffers_writes) {
     const bool follows_failure = !request.adapter.write_buffer.CheckNoWriteIsLost(file_id);
     file.writer = std::make_shared<BufferedWriter>(file_id, project_id, follows_failure);
+  } else if (HasFlag(info, O_ACCMODE)) {
+    request.adapter.write_buffer.ForgetFailure(file_id);
   }
   if (HasFlag(info, O_ACCMODE)) {
     std::weak_ptr<WriterState>& writers = request.GetNode(node_id).writers;

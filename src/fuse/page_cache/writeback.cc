@@ -170,9 +170,12 @@ Task<> SavePages(Adapter& adapter, NodeId node_id, std::shared_ptr<WriterState> 
     ++writers->finished_save_count;
     adapter.node_progress.NotifyAll();
     if (writers->save_result) continue;
-    const bool lacks_space =
-        HasErrorCode(writers->save_result, ENOSPC) || HasErrorCode(writers->save_result, EDQUOT);
-    if (is_last_attempt || (lacks_space && co_await IsUnreachable(adapter, node_id))) {
+    // A quota can stay reached for good, and the pages would block reads and the renames of all ancestors.
+    const bool exceeds_quota =
+        HasErrorCode(writers->save_result, EDQUOT) && adapter.nodes.GetState(node_id).handle_count == 0;
+    if (exceeds_quota) adapter.write_buffer.RecordFailure(adapter.nodes.GetFileId(node_id), EDQUOT);
+    if (is_last_attempt || exceeds_quota ||
+        (HasErrorCode(writers->save_result, ENOSPC) && co_await IsUnreachable(adapter, node_id))) {
       RecordDiscardedPages(adapter, node_id, *writers, writers->save_result.error());
       writers->unsaved_pages.clear();
     } else {

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "client/data/pages.h"
+#include "protocol/projects.h"
 #include "rpc/call.h"
 #include "tools/admin/repair_keys.h"
 
@@ -80,22 +81,27 @@ Task<std::vector<ByteRange>> ListLostRanges(Session& session, const Key& inode_k
 
 Task<Result<>> FindPaths(Session& session, std::span<DamagedFile> files) {
   if (files.empty()) co_return {};
-  std::map<FileId, std::vector<Key>> file_keys;
+  // With each key, whether the file has had that name and is in the trash.
+  std::map<FileId, std::vector<std::pair<Key, bool>>> file_keys;
   for (const DamagedFile& file : files) file_keys.try_emplace(file.file_id);
   absl::flat_hash_map<FileId, Key> directory_keys;
   const auto add_entry = [&](const ScanRow& row, const Value& value, bool is_newest) {
     const std::optional<Link>& link = value.GetEntry().link;
     if (!link || !is_newest) return;
     if (link->IsDirectory()) directory_keys[link->file_id] = row.key;
-    if (const auto file = file_keys.find(link->file_id); file != file_keys.end())
-      file->second.push_back(row.key);
+    const auto file = file_keys.find(link->file_id);
+    if (file == file_keys.end()) return;
+    const Result<Removal> removal = DecodeRemoval(link->removal);
+    file->second.emplace_back(removal ? MakeEntryKey(removal->directory_id, removal->name) : row.key,
+                              removal.has_value());
   };
   CO_RETURN_IF_ERROR(co_await ScanAllSets(session, [&](const ScanRowPair& pair) -> Task<Result<>> {
     VisitValues(pair, add_entry);
     co_return {};
   }));
   for (DamagedFile& file : files) {
-    for (const Key& key : file_keys[file.file_id]) file.paths.push_back(FormatEntryPath(key, directory_keys));
+    for (const auto& [key, is_removed] : file_keys[file.file_id])
+      file.paths.push_back(FormatEntryPath(key, directory_keys) + (is_removed ? " (in the trash)" : ""));
     std::ranges::sort(file.paths);
   }
   co_return {};

@@ -299,9 +299,10 @@ Task<Result<>> BlobAuditor::CopyUntilComplete(Key key) {
     const std::optional<AuditRow> row = context_.replica.records.GetAudits().Find(key);
     if (!row) co_return {};
     if (!locked_small_files_.contains(key)) {
+      if (context_.replica.records.LoadState(key).traits.is_in_trash) backoffs_.Erase(key);
       const Audit audit = co_await CopyReferencedBlobs(key, CopyMode::kStream);
       // An overwrite that is never chosen would hide an acknowledged blob from the audit.
-      if (audit.has_all_blobs && (!row->may_have_garbage || co_await HasChosenBlobs(audit))) co_return {};
+      if (audit.IsComplete() && (!row->may_have_garbage || co_await HasChosenBlobs(audit))) co_return {};
     }
     co_await context_.scheduler.Sleep(context_.replica.timing.hedge_delay * (1 << attempt_count) / 4);
   }
@@ -314,7 +315,7 @@ Task<bool> BlobAuditor::HasChosenBlobs(const Audit& audit) {
   const Result<SnapshotPointer> snapshot = co_await context_.GetOwnRegisters().GetReader().Read(audit.key);
   if (records.IsKnownChosen(audit.key, audit.version)) co_return true;
   co_return snapshot &&
-      ((*snapshot)->version == audit.version || (co_await AuditSnapshot(audit, **snapshot)).has_all_blobs);
+      ((*snapshot)->version == audit.version || (co_await AuditSnapshot(audit, **snapshot)).IsComplete());
 }
 
 // A replica that gets the accepts of several writers out of order forgets which of its versions were chosen.
@@ -356,7 +357,7 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key, CopyMode mode
   Value value = record.version.HasRecord() ? DecodeTrusted<Value>(record.value) : Value{};
   if (value.FindInode() == nullptr) co_return audit;
   co_await CopyBlobsOfValue(audit, std::move(value));
-  if (audit.has_all_blobs) context_.replica.records.GetAudits().MarkComplete(audit.key, start_time);
+  if (audit.IsComplete()) context_.replica.records.GetAudits().MarkComplete(audit.key, start_time);
   if (audit.has_lost_blob) ExtendBackoff(audit);
   co_return audit;
 }
@@ -364,6 +365,7 @@ Task<BlobAuditor::Audit> BlobAuditor::CopyReferencedBlobs(Key key, CopyMode mode
 Task<> BlobAuditor::CopyBlobsOfValue(Audit& audit, Value value) {
   auto* inode = std::get_if<Inode>(&value.content);
   if (inode == nullptr) co_return;
+  audit.is_in_trash = GetTraits(value).is_in_trash;
   ExtentMap& map = inode->extent_map;
   map.edits = FlattenEdits(map.edits);
   audit.page_count = map.pages.size();
@@ -387,11 +389,23 @@ Task<bool> BlobAuditor::CopyBlobs(Audit& audit, std::span<const BlobId> blob_ids
         blob_ids, [&](const BlobId& id) { return context_.replica.HasBlob(MakeBlobPrefix(audit.key, id)); });
   };
   if (has_all_blobs()) co_return true;
-  if (audit.mode == CopyMode::kNone) co_return false;
+  if (audit.mode == CopyMode::kNone) {
+    audit.has_remaining_blobs = false;
+    co_return false;
+  }
   if (audit.mode == CopyMode::kStream) co_await stream_.WaitForBlobs(audit.key, blob_ids);
   const Result<> result = co_await copier_.CopyMissingBlobs(audit.key, audit.version, blob_ids);
   audit.has_lost_blob |= !result;
+  for (const BlobId& id : blob_ids) {
+    if (!audit.is_in_trash || !audit.has_remaining_blobs) break;
+    if (!context_.replica.HasBlob(MakeBlobPrefix(audit.key, id)) && !co_await IsLost(audit, id))
+      audit.has_remaining_blobs = false;
+  }
   co_return has_all_blobs();
+}
+
+Task<bool> BlobAuditor::IsLost(const Audit& audit, BlobId blob_id) {
+  co_return HasErrorCode(co_await copier_.CopyMissingBlobs(audit.key, audit.version, {&blob_id, 1}), ENOENT);
 }
 
 bool BlobAuditor::IsBackingOff(const Key& key, Version version) {

@@ -43,6 +43,11 @@ class BlobAuditor {
     bool has_all_blobs = true;
     bool has_lost_blob = false;  // No replica has it.
     size_t page_count = 0;
+    bool is_in_trash = false;
+    bool has_remaining_blobs = true;  // All that any replica has. Only known for a file in the trash.
+
+    // The lost data of a removed file must not keep its set degraded. The audits go on looking for it.
+    bool IsComplete() const { return has_all_blobs || (is_in_trash && has_lost_blob && has_remaining_blobs); }
   };
 
   // Delays the next audit of a version that references a lost blob.
@@ -67,6 +72,8 @@ class BlobAuditor {
   // them.
   Task<bool> AreMostFilesListed(KeyRange range, std::span<const Key> sorted_keys);
   Task<> CopyByKey(Key key);
+  // True if both peers have answered that they lack the blob too.
+  Task<bool> IsLost(const Audit& audit, BlobId blob_id);
   // Each audit holds these pins throughout.
   Task<RowPins> PinFile(const Key& key);
   // An import may bring back the blobs that a version without them has made garbage. So an audit erases none
