@@ -46,6 +46,10 @@ enum class SafetyRule : uint8_t {
   kCrashNeedsVolatileWatermark,   // The same for a disk that was detached.
   kStartNeedsWitness,             // The same after a rollback to a shutdown.
   kWitnessStoresStart,            // The same.
+  kStartNeedsTwoWitnesses,        // The same after a shutdown that has named three.
+  kExternalWitnessStoresStart,    // The same.
+  kFirstVoteNeedsBothPeers,       // Two formatted disks serve an empty set.
+  kSkippedStoreIsKept,            // A server erases a write that its peers have voted without.
   kLostVotesAreReplaced,          // A lost write stays on one replica.
   kLostMembershipVoteIsReplaced,  // An epoch has two memberships.
   kPeersRefuseEarlierBallots,     // A late accept completes a quorum with a lost vote.

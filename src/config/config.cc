@@ -74,13 +74,14 @@ class ConfigParser {
 
  private:
   Result<> ParseRoot(const toml::table& root) {
-    ASSIGN_OR_RETURN(
-        const auto table,
-        TomlTable::Create(root, "the top level",
-                          {"cluster_id", "client_key_file", "admin_key_file", "second_client_key_file",
-                           "second_admin_key_file", "encryption", "server_polling", "mount_polling",
-                           "replace_after_seconds", "store", "sets", "added_sets", "spares"}));
+    ASSIGN_OR_RETURN(const auto table,
+                     TomlTable::Create(root, "the top level",
+                                       {"cluster_id", "initial_feature_level", "client_key_file",
+                                        "admin_key_file", "second_client_key_file", "second_admin_key_file",
+                                        "encryption", "server_polling", "mount_polling",
+                                        "replace_after_seconds", "store", "sets", "added_sets", "spares"}));
     RETURN_IF_ERROR(ParseClusterId(table));
+    RETURN_IF_ERROR(ParseInitialFeatureLevel(table));
     RETURN_IF_ERROR(ParsePath(table, "client_key_file", config_.client_key_file));
     RETURN_IF_ERROR(ParsePath(table, "admin_key_file", config_.admin_key_file));
     RETURN_IF_ERROR(ParsePath(table, "second_client_key_file", config_.second_client_key_file));
@@ -127,6 +128,18 @@ class ConfigParser {
           fmt::format("replace_after_seconds must be at most {}", kMaxReplaceAfterSeconds));
     }
     config_.replace_after = std::chrono::seconds(seconds);
+    return {};
+  }
+
+  Result<> ParseInitialFeatureLevel(const TomlTable& table) {
+    uint64_t level = 0;
+    RETURN_IF_ERROR(table.ReadInteger("initial_feature_level", 0, level));
+    if (!std::in_range<FeatureLevel>(level)) {
+      return table.MakeErrorAt(
+          "initial_feature_level",
+          fmt::format("initial_feature_level must be at most {}", std::numeric_limits<FeatureLevel>::max()));
+    }
+    config_.initial_feature_level = static_cast<FeatureLevel>(level);
     return {};
   }
 
@@ -294,10 +307,16 @@ std::string FormatConfig(const Config& config, const fs::path& base_directory) {
   const auto format_optional_path = [&](std::string_view key, const fs::path& path) {
     return path.empty() ? "" : fmt::format("{} = {}\n", key, QuotePath(config, path, base_directory));
   };
+  // Releases without a level above 0 refuse the key.
+  const std::string initial_level =
+      config.initial_feature_level == 0
+          ? ""
+          : fmt::format("initial_feature_level = {}\n", config.initial_feature_level);
   std::string text = fmt::format(
-      "cluster_id = {}\nclient_key_file = {}\nadmin_key_file = {}\n{}{}encryption = {}\n{}{}{}\n"
+      "cluster_id = {}\n{}client_key_file = {}\nadmin_key_file = {}\n{}{}encryption = {}\n{}{}{}\n"
       "[store]\nmemory_bytes = {}\ncapacity_bytes = {}\nscrub_bytes_per_second = {}\n",
-      QuoteString(config.cluster_map.cluster_id), QuotePath(config, config.client_key_file, base_directory),
+      QuoteString(config.cluster_map.cluster_id), initial_level,
+      QuotePath(config, config.client_key_file, base_directory),
       QuotePath(config, config.admin_key_file, base_directory),
       format_optional_path("second_client_key_file", config.second_client_key_file),
       format_optional_path("second_admin_key_file", config.second_admin_key_file), config.encryption,

@@ -26,6 +26,8 @@ struct ServerConfig {
 // LoadConfig makes every path absolute. In the file, a relative path starts at the file's directory.
 struct Config {
   ClusterMap cluster_map;
+  // The level with which the cluster was created. `format server` stores it, so it finalizes no upgrade.
+  FeatureLevel initial_feature_level = 0;
   // By server index. REQUIRES: an element for each server of `cluster_map`.
   std::vector<ServerConfig> servers;
   std::filesystem::path client_key_file = "client.key";

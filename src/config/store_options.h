@@ -23,6 +23,8 @@ struct StoreOptions {
   bool trusts_disk_flushes = false;
   // Takes a directory that was copied or moved to another file system as the original.
   bool adopts_copy = false;
+  // With `adopts_copy`: a log that does not end at a shutdown still needs both peers.
+  bool adopts_only_sealed_log = false;
   // Discards a corrupt last batch of the log like a torn one, although it may have been acknowledged.
   bool discards_corrupt_tail = false;
 };

@@ -73,4 +73,23 @@ struct SkipPeerRequest {
   MemberId member_id = 0;
 };
 
+enum class StartVerdict : uint8_t {
+  kUnknown,  // The receiver has no shutdown of this member.
+  kCurrent,
+  kRolledBack,
+};
+
+// To a server outside the sender's set. A shutdown makes it a witness, which then checks each start against
+// the highest `position` that it has stored. The reply follows the disk write.
+struct WitnessStartRequest {
+  using Reply = StartVerdict;
+  uint32_t member_index = 0;
+  MemberId member_id = 0;
+  HistoryId adoption_id = 0;  // An adoption continues from an earlier position.
+  uint64_t boot_id = 0;
+  uint64_t boot_position = 0;  // See PeerHeader.
+  uint64_t position = 0;
+  bool is_shutdown = false;
+};
+
 }  // namespace mendfs

@@ -76,6 +76,7 @@ inline constexpr std::tuple kRequestCodes{
     CodeOf<ListAnnouncedUnlinksRequest>{54},
     CodeOf<ListBlobRangesRequest>{55},
     CodeOf<ListPendingUnlinksRequest>{56},
+    CodeOf<WitnessStartRequest>{64},
     CodeOf<StartTrackerRequest>{150},
     CodeOf<PollTrackerRequest>{151},
     CodeOf<SetLeaseDeadlineRequest>{152},

@@ -89,6 +89,8 @@ inline constexpr auto kFields<ServerStatus> = std::tuple{
     Field{40, &ServerStatus::second_key_connection_count},
     Field{41, &ServerStatus::awaited_peers},
     Field{42, &ServerStatus::response_delay_nanoseconds},
+    Field{64, &ServerStatus::is_newly_formatted},
+    Field{65, &ServerStatus::skipped_member_ids},
 };
 
 void save(Encoder& encoder, const ServerStatus& status) { SaveTagged(encoder, status); }

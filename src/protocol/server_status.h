@@ -75,7 +75,7 @@ struct ReplicaCounters {
 struct SpaceReport {
   uint64_t data_bytes = 0;       // The blobs and the index.
   uint64_t usable_bytes = 0;     // The most data that the disk can hold.
-  uint64_t available_bytes = 0;  // For new data on this disk.
+  uint64_t available_bytes = 0;  // For new data on this disk, with the garbage that compaction will free.
   uint64_t growth_bytes = 0;     // See StoreSpace::growth_bytes.
   // The capacity and the available bytes as the smallest member limits them, also while that one is down.
   uint64_t set_capacity_bytes = 0;
@@ -134,6 +134,9 @@ struct ServerStatus {
   ProgramInfo program;
   FeatureLevels feature_levels;
   uint32_t second_key_connection_count = 0;  // See RemoteEnd.
+  // See ReplicaMetadata for the next two.
+  bool is_newly_formatted = false;
+  std::vector<MemberId> skipped_member_ids;
   UnknownFields unknown_fields;
 
   std::optional<size_t> GetSetIndex() const {

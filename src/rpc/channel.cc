@@ -362,8 +362,9 @@ void Channel::RecordFailure(const Error& error, TimePoint now) {
   const bool is_silent_outage = is_timeout && GetFailureTime() && !set_.HasQuorum();
   if (is_timeout || !recheck_time_) failure_time_ = GetFailureTime().value_or(now);
   FinishRecheck(now);
-  // Only a further silence can confirm it, and each call would wait for Timing::quorum_timeout again.
-  if (is_silent_outage) failure_expiry_ = kNoDeadline;
+  // Only a further silence can confirm it, for which a call waits for Timing::quorum_timeout again. But a
+  // client that has sent nothing for that long does not know whether the outage has ended.
+  if (is_silent_outage) failure_expiry_ = now + GetTiming().quorum_timeout;
 }
 
 void Channel::RecordStatus(const ReplyHeader& header) {

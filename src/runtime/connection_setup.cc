@@ -22,6 +22,8 @@ constexpr int kUserTimeoutMilliseconds = 30'000;
 constexpr int kSmallSegmentBytes = 1200;
 // A quarter of Timing::failure_silence.
 constexpr Duration kQueueNoticeInterval = 250ms;
+// The peer sends each record of the setup in one call, so one that stays incomplete has a damaged length.
+constexpr Duration kIncompleteRecordTimeout = 2s;
 
 // Debian's /etc/hosts maps the machine's own name to this loopback address. Other machines resolve that name
 // to an address that is unknown here, so a listener with such a name binds all addresses.
@@ -125,6 +127,12 @@ Task<Result<Tcp::socket>> ConnectSocket(TransportContext& context, Tcp::endpoint
   co_return socket;
 }
 
+Task<Result<>> WaitForSetupInput(TransportContext& context, Tcp::socket& socket, TimePoint deadline,
+                                 bool has_incomplete_record) {
+  if (has_incomplete_record) deadline = std::min(deadline, context.loop.GetTime() + kIncompleteRecordTimeout);
+  return WaitUntilReadable(context, socket, deadline);
+}
+
 template <typename T>
 Task<Result<T>> ReceiveRecord(TransportContext& context, Tcp::socket& socket, TlsStream& stream,
                               TimePoint deadline) {
@@ -136,7 +144,7 @@ Task<Result<T>> ReceiveRecord(TransportContext& context, Tcp::socket& socket, Tl
       if (!value) co_return MakeError(EPROTO, "the greeting is malformed");
       co_return value;
     }
-    CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
+    CO_RETURN_IF_ERROR(co_await WaitForSetupInput(context, socket, deadline, stream.HasIncompleteRecord()));
   }
 }
 
@@ -199,7 +207,8 @@ Task<Result<AuthenticatedSocket>> Authenticate(TransportContext& context, Tcp::s
       deadline = context.loop.GetTime() + context.options.setup_timeout;
     if (queue_notice_count != nullptr) *queue_notice_count = handshake.GetQueueNoticeCount();
     if (is_complete) break;
-    CO_RETURN_IF_ERROR(co_await WaitUntilReadable(context, socket, deadline));
+    CO_RETURN_IF_ERROR(
+        co_await WaitForSetupInput(context, socket, deadline, handshake.HasIncompleteRecord()));
   }
   auto tls = std::make_unique<TlsStream>(socket.native_handle(), handshake.GetSecrets());
   CO_ASSIGN_OR_RETURN(Greeting greeting,

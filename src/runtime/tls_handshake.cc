@@ -218,6 +218,10 @@ Result<bool> TlsHandshake::ContinueHandshake() {
   return true;
 }
 
+bool TlsHandshake::HasIncompleteRecord() const {
+  return std::string_view(SSL_rstate_string(ssl_.get())) == "RB";
+}
+
 Result<> TlsHandshake::CheckFailure(int return_value) {
   const int system_error = errno;
   if (SSL_want_read(ssl_.get()) && BIO_should_retry(SSL_get_rbio(ssl_.get())) != 0) return {};

@@ -49,6 +49,8 @@ class TlsHandshake {
   // wrong key or cluster id, and with EPROTO on input that is not TLS 1.3. Reads nothing beyond the
   // handshake.
   Result<bool> ContinueHandshake();
+  // It has the header of a record, and waits for the bytes that the header announces.
+  bool HasIncompleteRecord() const;
   size_t GetQueueNoticeCount() const { return queue_notice_count_; }
   // The key of the handshake.
   Role GetRole() const { return role_; }

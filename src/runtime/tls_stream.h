@@ -33,6 +33,7 @@ class TlsStream final : public ByteStream {
   // on other invalid input. An error follows the valid bytes before it, and is permanent.
   Result<ReadOutput> Read(std::span<char> output) override;
   Result<bool> Write(SendQueue& queue) override;
+  bool HasIncompleteRecord() const { return !incomplete_record_.empty(); }
 
  private:
   // Receives after the `size` bytes in `buffer`, and raises `size`. Returns true if the socket is drained.

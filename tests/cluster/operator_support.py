@@ -48,17 +48,18 @@ def wait_for_states(cluster: Cluster, *expected_states: str) -> None:
 
 def end_wait_for_server(cluster: Cluster, server_index: int) -> None:
     """Runs `server replace` once `status` advises it."""
-    command = f"`mendfs server replace --index {server_index}`"
+    command = f"`mendfs server replace --index {server_index} --accept-data-loss`"
     wait_until(lambda: command in str(get_status(cluster)["problems"]), "the advice of status")
-    run_on_cluster(cluster, "server", "replace", "--index", server_index)
+    run_on_cluster(cluster, "server", "replace", "--index", server_index, "--accept-data-loss")
 
 
 def end_any_wait_for_server(config: Path, server_index: int) -> None:
     """Runs `server replace` whenever `status` advises it, until two servers vote."""
     def has_quorum() -> bool:
         status = run_mendfs("status", "--config", config, "--json", check=False).stdout
-        if f"`mendfs server replace --index {server_index}`" in status:
-            run_mendfs("server", "replace", "--config", config, "--index", server_index, check=False)
+        if f"`mendfs server replace --index {server_index} --accept-data-loss`" in status:
+            run_mendfs("server", "replace", "--config", config, "--index", server_index, "--accept-data-loss",
+                       check=False)
         return [server["state"] for server in json.loads(status)["servers"]].count("voting") >= 2
 
     wait_until(has_quorum, "a quorum")

@@ -10,7 +10,7 @@ from local_cluster import MENDFS_BINARY, get_error_code, kill_processes, run_com
 from operator_support import end_wait_for_server, expect_failure, get_status, run_on_cluster, wait_for_states
 from store_files import find_volatile_watermark
 
-REPLACE_SERVER_1 = ("server", "replace", "--index", 1)
+REPLACE_SERVER_1 = ("server", "replace", "--index", 1, "--accept-data-loss")
 
 
 def start_in_new_boot(cluster, *server_indexes):
@@ -62,7 +62,7 @@ def wait_for_advice(cluster):
         return [text for text in get_status(cluster)["problems"] if text.startswith("start server 1")]
 
     wait_until(find_advice, "the advice of status")
-    assert "`mendfs server replace --index 1`" in find_advice()[0]
+    assert "`mendfs server replace --index 1 --accept-data-loss`" in find_advice()[0]
     assert "is then missing" in find_advice()[0]
 
 

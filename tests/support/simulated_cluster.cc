@@ -46,6 +46,7 @@ Task<> SimulatedServer::Run() {
 
 void SimulatedServer::Start() {
   if (IsRunning()) return;
+  shutdown_.SetRequested(false);
   fabric_.SetPowered(host, true);
   process_.Spawn(Run());
 }
@@ -62,7 +63,7 @@ void SimulatedServer::Crash(CrashType type) {
 }
 
 Task<> SimulatedServer::ShutDown() {
-  shutdown_.NotifyAll();
+  shutdown_.SetRequested(true);
   while (IsRunning()) co_await host.Sleep(1ms);
 }
 

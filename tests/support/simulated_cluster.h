@@ -64,7 +64,7 @@ class SimulatedServer {
   SimulatedNetwork network_;
   NodeOptions options_;
   std::optional<Error> exit_error_;
-  Signal shutdown_{host};
+  ShutdownRequest shutdown_{host};
   TaskScope process_;
 };
 

@@ -177,8 +177,9 @@ class AdmissionRuleRun final : public IncompleteLogRun, public TestHooks {
 
   // The spare replaces the holder, which then reaches only server 0.
   Task<bool> RollBackUntilTheHolderIsReplaced() {
+    GetServer(3).Crash(CrashType::kProcess);  // As a witness, it would detect the rollback before any vote.
     co_await RollBackAfterSkippingTheWitness();
-    for (const size_t index : {0, 1}) GetServer(index).Start();
+    for (const size_t index : {0, 1, 3}) GetServer(index).Start();
     co_await Sleep(10s);
     EXPECT_EQ(co_await ReplaceBySpare(client_.GetSession(), 2, 3), 3);
     BlockServers(1, 2);

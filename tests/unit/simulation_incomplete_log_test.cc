@@ -52,7 +52,7 @@ class IncompleteLogTest : public ::testing::Test, public IncompleteLogRun {
     const Assessment assessment = AssessHealth((co_await FetchHealSummary(client_.GetSession())).value());
     const std::string problems = fmt::format("{}", fmt::join(assessment.problems, "\n"));
     const size_t command_offset =
-        problems.find(fmt::format("`mendfs server replace --index {}`", silent_index));
+        problems.find(fmt::format("`mendfs server replace --index {} --accept-data-loss`", silent_index));
     EXPECT_NE(command_offset, std::string::npos) << problems;
     EXPECT_LT(problems.find(fmt::format("start server {}", silent_index)), command_offset) << problems;
     EXPECT_EQ(co_await SkipServer(silent_index), true);

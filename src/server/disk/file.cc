@@ -131,7 +131,10 @@ Result<> SyncDirectory(const std::filesystem::path& directory) {
 
 Result<> CreateDirectories(const std::filesystem::path& directory) {
   std::error_code error;
-  if (std::filesystem::is_directory(directory, error)) return {};
+  const std::filesystem::file_status status = std::filesystem::status(directory, error);
+  if (is_directory(status)) return {};
+  // A file system that has shut down fails this call with EIO, and mkdir with EEXIST.
+  if (!status_known(status)) return MakeFileResult("inspect", directory, error);
   if (directory.has_parent_path()) RETURN_IF_ERROR(CreateDirectories(directory.parent_path()));
   std::filesystem::create_directory(directory, error);
   RETURN_IF_ERROR(MakeFileResult("create the directory", directory, error));

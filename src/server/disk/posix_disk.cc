@@ -1,6 +1,8 @@
 #include "server/disk/posix_disk.h"
 
 #include <fcntl.h>
+#include <mntent.h>
+#include <sys/stat.h>
 
 #include <optional>
 
@@ -23,9 +25,37 @@ std::string ReadOwnerLabel(const std::filesystem::path& volume_directory) {
   return label;
 }
 
+// A bind mount may stay within one file system, so it does not count.
+bool IsMountPointOfDisk(const std::filesystem::path& directory) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
+  mntent entry{};
+  std::string buffer(2 * PATH_MAX, '\0');
+  while (table != nullptr && getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
+    if (std::filesystem::path(entry.mnt_dir) / "" == directory / "")
+      return hasmntopt(&entry, "bind") == nullptr;
+  }
+  return false;
+}
+
+// Without its disk, a server would rebuild itself on the file system below the mount point. The error makes
+// it report a dead disk instead.
+Result<> CheckDiskIsMounted(const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::weakly_canonical(directory, error);
+  if (error || !path == path.root_path() || !IsMountPointOfDisk(path)) return {};
+  // A service manager may bind the directory onto itself, so it is a mount point even without its disk.
+  struct stat status{};
+  struct stat parent_status{};
+  if (stat(path.parent_path().c_str(), &parent_status) != 0) return {};
+  if (stat(path.c_str(), &status) == 0 ? status.st_dev != parent_status.st_dev : errno != ENOENT) return {};
+  return MakeError(ENODEV, "{} has an entry in {}, but no disk is mounted there", path.native(),
+                   _PATH_MNTTAB);
+}
+
 }  // namespace
 
 Result<File> LockDirectory(const std::filesystem::path& directory) {
+  RETURN_IF_ERROR(CheckDiskIsMounted(directory));
   RETURN_IF_ERROR(CreateDirectories(directory));
   ASSIGN_OR_RETURN(File file, File::Open(directory, O_RDONLY | O_DIRECTORY));
   const Result<> locked = file.Lock();

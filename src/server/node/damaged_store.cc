@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "protocol/assigned_numbers.h"
 #include "rpc/call.h"
 #include "server/heal/records/table_repair.h"
 #include "server/storage/damage.h"
@@ -180,19 +181,22 @@ class OldStores {
   Task<bool> ImportBlobs(std::string_view segment, std::vector<StoredFragment> candidates,
                          bool has_all_records) {
     const auto make_listed_blob = [](const StoredFragment& fragment) {
-      return ListedBlob{{fragment.key, fragment.GetBlobEnd()}, fragment.blob_offset};
+      // The store takes the fragments in any order, also if the earlier ones are destroyed.
+      return ListedBlob{{fragment.key, std::max(fragment.GetBlobEnd(), GetBlobId(fragment.key).size)}};
     };
-    std::erase_if(candidates,
-                  [&](const StoredFragment& fragment) { return !make_listed_blob(fragment).IsValid(); });
+    std::erase_if(candidates, [&](const StoredFragment& fragment) {
+      return !IsValidBlobKey(fragment.key) || fragment.location.size == 0 ||
+             !make_listed_blob(fragment).IsValid();
+    });
     std::vector<ListedBlob> listed_blobs(candidates.size());
     std::ranges::transform(candidates, listed_blobs.begin(), make_listed_blob);
-    // The store takes the fragments in any order, also if the earlier ones are destroyed.
-    for (ListedBlob& blob : listed_blobs) blob.offset = 0;
     WindowInstaller installer = server_.MakeWindowInstaller();
     for (const uint32_t index : co_await installer.SelectBlobs(listed_blobs, /*filter=*/{})) {
       const StoredFragment& fragment = candidates[index];
       for (const BlobBytes& bytes : ExtractIntactRanges(segment, fragment)) {
-        if (bytes.GetSize() < fragment.location.size && !GetBlobId(fragment.key).IsGrowable()) break;
+        if (bytes.GetSize() < listed_blobs[index].GetSize() &&
+            !IsDivisibleBlob(cluster_.network, fragment.key))
+          break;
         if (!HasSpaceForImport(has_all_records)) co_return false;
         CountBranch("blob imported from a store that was set aside");
         // Each blob counts against the space before the next check, because a step can exceed a small
@@ -239,6 +243,12 @@ Task<> DeleteOldStoresWhenRedundant(Scheduler& scheduler, Network& network, Disk
   if (const Result<> result = co_await DeleteSetAsideStores(disk); !result) {
     spdlog::warn("cannot delete the store that was set aside: {}", FormatError(result.error()));
   }
+}
+
+bool IsDivisibleBlob(const Network& network, std::string_view blob_key) {
+  // At level 0, a program takes each fragment of a blob that cannot grow for the whole blob.
+  return (GetBlobId(blob_key).IsGrowable() || network.feature_levels.IsUsable(kNextFeatureLevel)) &&
+         IsEnabled(SafetyRule::kDamageSparesIntactChunks);
 }
 
 }  // namespace mendfs

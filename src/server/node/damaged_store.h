@@ -15,4 +15,7 @@ Task<Result<>> SalvageStore(Disk& disk, const NodeOptions& options);
 Task<> DeleteOldStoresWhenRedundant(Scheduler& scheduler, Network& network, Disk& disk,
                                     const NodeOptions& options, Server& server);
 
+// True if a store keeps the intact chunks of the blob beside damaged ones.
+bool IsDivisibleBlob(const Network& network, std::string_view blob_key);
+
 }  // namespace mendfs

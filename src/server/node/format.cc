@@ -29,12 +29,12 @@ Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options,
   if (!member_index) co_return result;
   const size_t set_index = *member_index / kReplicaCount;
   metadata.is_learner = false;
+  metadata.is_newly_formatted = true;
   metadata.member_id = 0;
   metadata.member_index = static_cast<uint32_t>(*member_index);
   metadata.membership = MakeInitialMembership(map, set_index);
   SaveMetadata(*store, metadata);
-  // An added set learns the levels of its cluster from the first message. A higher level would spread, and
-  // finalize an upgrade.
+  // An added set learns the levels of its cluster from the first message.
   if (set_index < map.GetInitialSetCount()) SaveFeatureLevels(*store, {level, level});
   AbandonedAddresses(*store).RecordInitialPeers(metadata, map);
 

@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "cluster/layout.h"
 #include "server/heal/maintenance/lost_announcements.h"
+#include "server/heal/membership/external_witness.h"
 #include "server/heal/membership/range_export.h"
 #include "server/heal/moves/import_accept.h"
 #include "server/heal/records/record_transfer.h"
@@ -406,8 +407,11 @@ Task<Outcome<ListBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
   const RowPins pins = co_await replica_.store.PinRows(Table::kBlobs, blob_keys);
   ListBlobsRequest::Reply prefixes;
   for (std::string& blob_key : blob_keys) {
-    const uint32_t size = replica_.store.GetBlobSize(blob_key);
-    prefixes.push_back({std::move(blob_key), size});
+    BlobPrefix prefix{.size = replica_.store.GetBlobSize(blob_key)};
+    prefix.key = std::move(blob_key);
+    // A part of a blob that cannot grow has no id. ListBlobRangesRequest shows it.
+    if (!IsValidBlobPrefix(prefix)) prefix.size = 0;
+    prefixes.push_back(std::move(prefix));
   }
   co_await replica_.WaitUntilDurable();
   co_return prefixes;
@@ -452,6 +456,10 @@ Task<Outcome<ReadReply>> Server::Handle(const Caller& /*caller*/, const PrepareR
 
 Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const SkipPeerRequest& request) {
   co_return log_verifier_.HandleSkipPeer(request);
+}
+
+Task<Outcome<StartVerdict>> Server::Handle(const Caller& /*caller*/, const WitnessStartRequest& request) {
+  co_return co_await WitnessStart(replica_.store, request);
 }
 
 Task<Outcome<UsageReply>> Server::Handle(const Caller& /*caller*/, const ReadUsageRequest& request) {
@@ -534,6 +542,8 @@ ServerStatus Server::GetStatus() {
       .client_count = reachability_.CountClients(),
       .client_failures = reachability_.ListFailures(),
       .adoptions = replica_.identity.GetMetadata().adoptions};
+  status.is_newly_formatted = replica_.identity.GetMetadata().is_newly_formatted;
+  status.skipped_member_ids = replica_.identity.GetMetadata().skipped_member_ids;
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) {
     status.backlogs[peer_index] = replica_.records.GetWorkTables().GetBacklog(peer_index);
     // The missed log counts a file once for each of its logged versions.

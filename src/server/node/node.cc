@@ -14,6 +14,7 @@
 #include "server/node/store_owner.h"
 #include "server/node/stored_layout.h"
 #include "server/replica/stored_feature_levels.h"
+#include "server/storage/damage.h"
 
 namespace mendfs {
 namespace {
@@ -24,21 +25,25 @@ constexpr int kMaxSalvageCount = 8;
 // A disk counts as dead once its store has failed this often, each time within Timing::operation_timeout.
 constexpr int kDeadDiskFailureCount = 3;
 
+// A shutdown waits for one write this many times as long as a voter does.
+constexpr int kSealStallFactor = 5;
+
 std::vector<RowKey> ListLostBlobRows(std::string_view blob_key) {
   std::vector<RowKey> rows;
   RecordTable::ListRows(GetInodeKeyOfBlob(blob_key), KeyAccess::kChange, rows);
   return rows;
 }
 
-// Such a blob can hold many writes, and damage to one must not destroy the others.
-bool IsGrowableBlob(std::string_view blob_key) {
-  return GetBlobId(blob_key).IsGrowable() && IsEnabled(SafetyRule::kDamageSparesIntactChunks);
-}
-
 struct Interruption {
   Error error;
   bool is_store_failure = false;
+  bool is_shutdown = false;
 };
+
+Error MakeUnsealedError(const Error& cause) {
+  return {cause.code,
+          "the log is not sealed, so this server will need both peers after a reboot: " + FormatError(cause)};
+}
 
 // Opens the store and serves it in one role, until something needs the store closed.
 class StoreService {
@@ -46,7 +51,7 @@ class StoreService {
   StoreService(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions& options)
       : scheduler_(scheduler), network_(network), disk_(disk), options_(options) {}
 
-  Task<Interruption> Run(Signal* shutdown) {
+  Task<Interruption> Run(ShutdownRequest* shutdown) {
     Result<ReplicaMetadata> metadata = co_await Open();
     if (!metadata) co_return Interruption{metadata.error()};
     if (interruption_) co_return *interruption_;
@@ -59,8 +64,8 @@ class StoreService {
     while (!interruption_) co_await interrupted_.Wait();
     tasks_.CancelAll();
     server_.reset();
-    if (interruption_->error.code == ECANCELED) co_await store_->SealLog();
-    co_return *interruption_;
+    if (interruption_->error.code != ECANCELED) co_return *interruption_;
+    co_return Interruption{.error = co_await SealLog(), .is_shutdown = true};
   }
 
  private:
@@ -69,10 +74,30 @@ class StoreService {
     interrupted_.NotifyAll();
   }
 
-  Task<> WaitForShutdown(Signal& shutdown) {
-    co_await shutdown.Wait();
-    if (server_ != nullptr) store_->SetWitness(co_await server_->ChooseWitness());
+  Task<> WaitForShutdown(ShutdownRequest& shutdown) {
+    co_await shutdown.WaitUntilRequested();
+    if (server_ != nullptr) co_await server_->NameWitnesses();
     Interrupt({ECANCELED}, false);
+  }
+
+  // Waits as long as the disk completes writes. Returns ECANCELED once the log is sealed.
+  Task<Error> SealLog() {
+    interruption_.reset();
+    const auto seal_log = [this]() -> Task<> {
+      co_await store_->SealLog();
+      Interrupt({ECANCELED}, false);
+    };
+    TaskScope seal;
+    seal.Spawn(seal_log());
+    const Duration timeout = kSealStallFactor * options_.timing.disk_stall_timeout;
+    while (!interruption_) {
+      if (store_->GetSyncLatency().pending >= timeout)
+        co_return MakeUnsealedError(
+            {ETIMEDOUT, fmt::format("the disk has completed no write for {} s", timeout / 1s)});
+      co_await interrupted_.Wait(scheduler_.GetTime() + options_.timing.digest_interval);
+    }
+    co_return interruption_->is_store_failure ? MakeUnsealedError(interruption_->error)
+                                              : interruption_->error;
   }
 
   void HandleLostBlob(std::string_view blob_key, uint32_t size) {
@@ -101,7 +126,8 @@ class StoreService {
   Task<Result<ReplicaMetadata>> Open() {
     const StoreCallbacks callbacks{
         [this](std::string_view blob_key, uint32_t size) { HandleLostBlob(blob_key, size); },
-        [this](const Error& error) { Interrupt(error, true); }, ListLostBlobRows, IsGrowableBlob};
+        [this](const Error& error) { Interrupt(error, true); }, ListLostBlobRows,
+        [this](std::string_view blob_key) { return IsDivisibleBlob(network_, blob_key); }};
     CO_ASSIGN_OR_RETURN(store_, co_await OpenStore(scheduler_, disk_, options_.store, callbacks));
     CO_ASSIGN_OR_RETURN(ReplicaMetadata metadata,
                         LoadMetadata(*store_, options_.cluster_map, options_.server_index, network_.program));
@@ -220,7 +246,8 @@ Task<Result<>> QuarantineRetiredStore(Disk& disk) {
 }
 
 bool IsDeadDiskError(const Error& error) {
-  return error.code == EIO || error.code == EROFS || error.code == ENXIO || error.code == ENODEV;
+  return HasDeviceError(Result<>(tl::unexpected(error))) || error.code == EROFS || error.code == ENXIO ||
+         error.code == ENODEV;
 }
 
 // The failures of a store that has not worked in between.
@@ -251,21 +278,54 @@ Task<Result<>> PauseAfterFailure(Scheduler& scheduler, Network& network, const N
   co_return {};
 }
 
+// For a wait without a store to seal. A shutdown cancels it, and gives ECANCELED.
+Task<Result<>> RunUntilShutdown(Scheduler& scheduler, Task<Result<>> task, ShutdownRequest* shutdown) {
+  if (shutdown == nullptr) co_return co_await std::move(task);
+  std::optional<Result<>> result;
+  Signal finished(scheduler);
+  const auto run_task = [&]() -> Task<> {
+    result = co_await std::move(task);
+    finished.NotifyAll();
+  };
+  const auto wait_for_shutdown = [&]() -> Task<> {
+    co_await shutdown->WaitUntilRequested();
+    finished.NotifyAll();
+  };
+  TaskScope tasks;
+  tasks.Spawn(run_task());
+  tasks.Spawn(wait_for_shutdown());
+  while (!result && !shutdown->IsRequested()) co_await finished.Wait();
+  co_return result.value_or(MakeError(ECANCELED));
+}
+
+// Like PauseAfterFailure. A shutdown first tries to open the store again, unless the disk is dead.
+Task<Result<>> PauseUntilShutdown(Scheduler& scheduler, Network& network, const NodeOptions& options,
+                                  const Error& error, FailureSeries& failures, ShutdownRequest* shutdown) {
+  const Result<> result = co_await RunUntilShutdown(
+      scheduler, PauseAfterFailure(scheduler, network, options, error, failures), shutdown);
+  if (!HasErrorCode(result, ECANCELED)) co_return result;
+  if (failures.count < kDeadDiskFailureCount) co_return {};
+  co_return IsDeadDiskError(error) ? result : tl::unexpected(MakeUnsealedError(error));
+}
+
 }  // namespace
 
 Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
-                    Signal* shutdown) {
+                    ShutdownRequest* shutdown) {
   FailureSeries failures;
   while (true) {
     const Result<> owner = co_await CheckOwnerLabels(disk, options);
     if (owner) break;
     if (!IsDeadDiskError(owner.error())) co_return owner.error();
-    const Result<> paused = co_await PauseAfterFailure(scheduler, network, options, owner.error(), failures);
+    const Result<> paused =
+        co_await PauseUntilShutdown(scheduler, network, options, owner.error(), failures, shutdown);
     if (!paused) co_return paused.error();
   }
   for (int salvage_count = 0;;) {
     const TimePoint start_time = scheduler.GetTime();
-    auto [error, is_store_failure] = co_await StoreService(scheduler, network, disk, options).Run(shutdown);
+    auto [error, is_store_failure, is_shutdown] =
+        co_await StoreService(scheduler, network, disk, options).Run(shutdown);
+    if (is_shutdown) co_return error;
     if (error.code == kRoleChangeCode) continue;
     if (is_store_failure && scheduler.GetTime() - start_time > options.timing.operation_timeout)
       failures = {};
@@ -284,9 +344,10 @@ Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOpti
       result = co_await QuarantineRetiredStore(disk);
     } else if (error.code == EUCLEAN || error.code == ESTALE) {
       salvage_count = 0;
-      result = co_await ReplaceUnusableStore(scheduler, network, disk, options, error);
+      result = co_await RunUntilShutdown(
+          scheduler, ReplaceUnusableStore(scheduler, network, disk, options, error), shutdown);
     } else if (is_store_failure || error.code == ENOSPC || IsDeadDiskError(error)) {
-      result = co_await PauseAfterFailure(scheduler, network, options, error, failures);
+      result = co_await PauseUntilShutdown(scheduler, network, options, error, failures, shutdown);
     } else {
       co_return error;
     }

@@ -35,14 +35,34 @@ struct NodeOptions {
 };
 
 // Makes `disk` a voting member of a new set, or a spare. Fails with EEXIST if it already holds a replica.
+// REQUIRES: the cluster was created with `level`. A higher one would spread, and finalize an upgrade.
 Task<Result<>> FormatNode(Scheduler& scheduler, Disk& disk, NodeOptions options,
                           FeatureLevel level = GetBuildInfo().max_feature_level);
 
+// Lasts, so that it also reaches a node that is still opening its store.
+class ShutdownRequest {
+ public:
+  explicit ShutdownRequest(Scheduler& scheduler) : requested_(scheduler) {}
+
+  void SetRequested(bool is_requested) {
+    is_requested_ = is_requested;
+    requested_.NotifyAll();
+  }
+  bool IsRequested() const { return is_requested_; }
+  Task<> WaitUntilRequested() {
+    while (!is_requested_) co_await requested_.Wait();
+  }
+
+ private:
+  bool is_requested_ = false;
+  Signal requested_;
+};
+
 // Serves until cancelled, which is equivalent to a crash. An empty, corrupt or restored disk is rebuilt from
 // the peers, or waits as a spare if no set names the server. Returns only on an error that needs an operator.
-// `network` must hold the admin key. If `shutdown` is notified while the store is open, it stops serving,
-// seals the log and returns ECANCELED.
+// `network` must hold the admin key. After `shutdown` it stops serving, seals the log of a usable store, and
+// returns ECANCELED. Any other code means that the log is not sealed.
 Task<Error> RunNode(Scheduler& scheduler, Network& network, Disk& disk, NodeOptions options,
-                    Signal* shutdown = nullptr);
+                    ShutdownRequest* shutdown = nullptr);
 
 }  // namespace mendfs

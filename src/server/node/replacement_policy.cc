@@ -77,6 +77,21 @@ Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, cons
   return {};
 }
 
+Result<> CheckHeadroom(const ClusterSurvey& survey, size_t member_index, const Store& store) {
+  const StoreSpace space = store.GetSpace();
+  for (const size_t index : GetPeerServerIndexes(member_index)) {
+    if (!survey.IsVoting(index)) continue;
+    const SpaceReport& peer = survey.FindMemberStatus(index)->space;
+    if (!IsSpareTooSmall(space.capacity_bytes, space.usable_bytes, peer)) continue;
+    return MakeError(
+        ENOSPC,
+        "its disk has space for {} bytes, which the {} bytes of set {} would nearly fill; `mendfs "
+        "server replace --spare` accepts that",
+        space.usable_bytes, peer.data_bytes, member_index / kReplicaCount);
+  }
+  return {};
+}
+
 void ReplacementPolicy::ObserveAbsence(size_t member_index, bool is_absent, Duration elapsed_time) {
   Absences& absences = histories_[member_index].absences;
   const bool was_absent = std::exchange(absences.is_current, is_absent);

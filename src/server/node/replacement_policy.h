@@ -28,6 +28,8 @@ uint64_t ComputePossibleBytes(const Store& store);
 // Fails with the reason why a server with `store` in `failure_domain` cannot replace the member now.
 Result<> CheckReplacement(const ClusterSurvey& survey, size_t member_index, const Store& store,
                           const std::string& failure_domain);
+// The further condition for a replacement without an operator. See IsSpareTooSmall.
+Result<> CheckHeadroom(const ClusterSurvey& survey, size_t member_index, const Store& store);
 
 class ReplacementPolicy {
  public:

@@ -198,16 +198,17 @@ bool NeedsAdminKey(const Request& request) {
   if (const auto* accept = std::get_if<AcceptRequest>(&request)) return IsReservedRegister(accept->key);
   if (const auto* read = std::get_if<ReadRequest>(&request))
     return read->ballot && IsReservedRegister(read->key);
-  return IsAnyOf<
-      ScanLostRangeRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
-      SkipPeerRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,
-      ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest, SurveyClientsRequest,
-      PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest,
-      ClaimMemberRequest, HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
-      ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest, ListOlderProgramsRequest,
-      StoreFeatureLevelsRequest, GetPublicationAgeRequest, ListAnnouncedUnlinksRequest, ListBlobRangesRequest,
-      ListPendingUnlinksRequest, StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest,
-      ListClosedSlotsRequest, ForwardImportRequest, ImportSlotStateRequest>(request);
+  return IsAnyOf<ScanLostRangeRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
+                 SkipPeerRequest, WitnessStartRequest, HelloRequest, ListClientsRequest,
+                 FetchOpenFilesRequest, DigestRequest, FetchRequest, ListAuditsRequest, HealBarrierRequest,
+                 MergeMembershipRequest, ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest,
+                 CatchUpRequest, FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest,
+                 ClaimMemberRequest, HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest,
+                 ReadBlobWindowRequest, ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest,
+                 ListOlderProgramsRequest, StoreFeatureLevelsRequest, GetPublicationAgeRequest,
+                 ListAnnouncedUnlinksRequest, ListBlobRangesRequest, ListPendingUnlinksRequest,
+                 StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest, ListClosedSlotsRequest,
+                 ForwardImportRequest, ImportSlotStateRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {

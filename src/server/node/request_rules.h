@@ -24,9 +24,9 @@ inline constexpr bool kNeedsVotingReplica =
               RenewLockRequest, ReachabilityReport, SurveyClientsRequest, CancelRequest,
               AnnounceChannelRequest, GetSlotMapRequest, MergeSlotMapRequest, ListBlobWindowRequest,
               ReadBlobWindowRequest, ScanLostRangeRequest, ListOlderProgramsRequest, ListUndecidedKeysRequest,
-              ReadVersionsRequest, PrepareRewriteRequest, SkipPeerRequest, ListClientsRequest,
-              FetchOpenFilesRequest, ListAnnouncedUnlinksRequest, ListPendingUnlinksRequest,
-              GetHostTrafficRequest, DescribeHostsRequest>;
+              ReadVersionsRequest, PrepareRewriteRequest, SkipPeerRequest, WitnessStartRequest,
+              ListClientsRequest, FetchOpenFilesRequest, ListAnnouncedUnlinksRequest,
+              ListPendingUnlinksRequest, GetHostTrafficRequest, DescribeHostsRequest>;
 
 // A client's requests of these types make the server busy. See BackgroundBudget.
 template <typename RequestType>

@@ -1,6 +1,7 @@
 #include "server/node/retired_store.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/key_order.h"
 #include "base/test_hooks.h"
@@ -43,6 +44,42 @@ Task<Outcome<HandoverReply>> RetiredStore::ReadHandoverPage(const HandoverReques
   replica_.records.EvictStates(kEvictionsPerUse * keys.size());
   co_await replica_.WaitUntilDurable();
   co_return reply;
+}
+
+Task<bool> RetiredStore::IsUnshared(const ScanRow& row, const Version& set_version) {
+  if (row.record.version <= set_version) co_return false;
+  if (set_version.HasRecord()) co_return true;
+  // The set has never had the key, or has dropped a later tombstone.
+  const RowPins pins = co_await replica_.records.PinRows({&row.key, 1}, KeyAccess::kRead);
+  replica_.records.EvictStates(kEvictionsPerUse);
+  const KeyState& state = replica_.records.LoadState(row.key);
+  const auto has_missed_records = [this](size_t peer_index) {
+    return !replica_.records.GetWorkTables().GetMissedLog().IsEmpty(peer_index);
+  };
+  co_return !state.traits.is_tombstone &&
+      (state.pending_peers.any() ||
+       std::ranges::any_of(replica_.identity.GetPeerIndexes(), has_missed_records));
+}
+
+Task<Result<Key>> RetiredStore::FindUnsharedKey(SetRegisters& set) {
+  Key begin;
+  do {
+    const Outcome<ScanReply> page = co_await acceptor_.Scan({.begin = begin});
+    if (!page) co_return MakeError(EAGAIN, "the store cannot be scanned");
+    CO_ASSIGN_OR_RETURN(const ScanReplies replies, co_await set.Scan({.begin = begin}));
+    std::optional<Key> end = page->next_key;
+    std::map<Key, Version> set_versions;
+    for (const ScanReply& reply : replies) {
+      if (reply.next_key && (!end || *reply.next_key < *end)) end = reply.next_key;
+      for (const ScanRow& row : reply.rows)
+        set_versions[row.key] = std::max(set_versions[row.key], row.record.version);
+    }
+    for (const ScanRow& row : page->rows) {
+      if ((!end || row.key < *end) && co_await IsUnshared(row, set_versions[row.key])) co_return row.key;
+    }
+    begin = end.value_or(Key());
+  } while (!begin.empty());
+  co_return Key();
 }
 
 Task<> DiscardRows(Store& store) {

@@ -1,6 +1,7 @@
 // What a retired member does with its store: it serves its successor, or empties it to rejoin.
 #pragma once
 
+#include "register/set_registers.h"
 #include "server/node/node.h"
 #include "server/replica/acceptor.h"
 #include "server/replica/replica.h"
@@ -16,8 +17,13 @@ class RetiredStore {
   Task<Outcome<HandoverReply>> ReadHandoverPage(const HandoverRequest& request);
   // The records are exactly those with which the member cast its last vote.
   bool CanHandOver(const HandoverRequest& request) const;
+  // Compares all records with those of a quorum of `set`. Returns a key whose record the set may lack, or an
+  // empty one.
+  Task<Result<Key>> FindUnsharedKey(SetRegisters& set);
 
  private:
+  Task<bool> IsUnshared(const ScanRow& row, const Version& set_version);
+
   Replica replica_;
   LeaseTable leases_;                              // Stays empty.
   PageLeaseTable page_leases_{replica_, nullptr};  // The same.

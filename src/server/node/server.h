@@ -43,7 +43,7 @@ class Server {
   ServerStatus GetStatus();
   // Queues the copy of a blob that the store has erased.
   void MarkDamagedFile(const Key& key, uint64_t blob_bytes);
-  Task<size_t> ChooseWitness() { return log_verifier_.ChooseWitness(); }
+  Task<> NameWitnesses() { return log_verifier_.NameWitnesses(failure_domain_); }
   Store& GetStore() const { return replica_.store; }
   WindowInstaller MakeWindowInstaller() { return {replica_, blob_copier_, blob_stream_.GetCopiedPages()}; }
 
@@ -126,6 +126,7 @@ class Server {
   Task<Outcome<ReadVersionsRequest::Reply>> Handle(const Caller& caller, const ReadVersionsRequest& request);
   Task<Outcome<ReadReply>> Handle(const Caller& caller, const PrepareRewriteRequest& request);
   Task<Outcome<bool>> Handle(const Caller& caller, const SkipPeerRequest& request);
+  Task<Outcome<StartVerdict>> Handle(const Caller& caller, const WitnessStartRequest& request);
   Task<Outcome<UsageReply>> Handle(const Caller& caller, const ReadUsageRequest& request);
   Task<Outcome<TrackerId>> Handle(const Caller& caller, const StartTrackerRequest& request);
   Task<Outcome<PollTrackerReply>> Handle(const Caller& caller, const PollTrackerRequest& request);

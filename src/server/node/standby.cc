@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/test_hooks.h"
 #include "client/health/heal_barrier.h"
@@ -12,6 +13,7 @@
 #include "register/membership_proposer.h"
 #include "rpc/call.h"
 #include "rpc/rpc_server.h"
+#include "server/heal/membership/external_witness.h"
 #include "server/node/replacement_policy.h"
 #include "server/node/request_rules.h"
 #include "server/node/retired_store.h"
@@ -91,6 +93,36 @@ class Standby {
            survey_.GetMembership(metadata_.member_index / kReplicaCount).DivergesFrom(metadata_.membership);
   }
 
+  // The skips that the members of a set report.
+  std::vector<MemberId> ListSkippedMembers(size_t set_index) const {
+    std::set<MemberId> member_ids;
+    for (size_t index = set_index * kReplicaCount; index < (set_index + 1) * kReplicaCount; ++index) {
+      if (const ServerStatus* status = survey_.FindMemberStatus(index))
+        member_ids.insert(status->skipped_member_ids.begin(), status->skipped_member_ids.end());
+    }
+    return {member_ids.begin(), member_ids.end()};
+  }
+
+  // The set has voted without this member, and is not known to hold all of its records.
+  bool MayHoldLostWrites() const {
+    return retired_store_ && (!unshared_key_ || !unshared_key_->empty()) &&
+           std::ranges::count(ListSkippedMembers(metadata_.member_index / kReplicaCount),
+                              metadata_.member_id) > 0 &&
+           IsEnabled(SafetyRule::kSkippedStoreIsKept);
+  }
+
+  // A change that the set lacks stays so, unless clients overwrite it, so the comparison is rarely repeated.
+  Task<> CompareWithMembers() {
+    SetRegisters set(cluster_, metadata_.member_index / kReplicaCount, {.is_replication = true});
+    while (retired_store_ && MayHoldLostWrites()) {
+      const Result<Key> key = co_await retired_store_->FindUnsharedKey(set);
+      if (key) unshared_key_ = *key;
+      if (key && !key->empty()) CountBranch("skipped store has a change that its set lacks");
+      wake_.NotifyAll();
+      co_await scheduler_.Sleep(key ? options_.timing.replace_after : options_.timing.survey_interval);
+    }
+  }
+
   // Precedes each step that erases records. See ReplicaMetadata::may_have_missed_adoption.
   Result<> CheckStoreIsErasable() const {
     if (!metadata_.may_have_missed_adoption || metadata_.is_learner ||
@@ -113,11 +145,19 @@ class Standby {
                        "from it with `mendfs server recover`, or empty its directory to give up its changes",
                        metadata_.member_index / kReplicaCount)}};
     }
+    if (MayHoldLostWrites() && unshared_key_) {
+      return {{"its store",
+               fmt::format(
+                   "has changes that set {} lacks since it has voted without this server, such as that of "
+                   "{}; recover the set from it with `mendfs server recover`, or empty its directory to "
+                   "give them up",
+                   metadata_.member_index / kReplicaCount, FormatKey(*unshared_key_))}};
+    }
     if (GetState() != ReplicaState::kSpare) return {};
     std::string cause = "it reaches no set with two voting members; check its keys and addresses";
     for (size_t index = 0; index < survey_.GetMemberCount(); ++index) {
       if (!survey_.HasSources(index)) continue;
-      const Result<> result = CheckCandidate(survey_, index);
+      const Result<> result = CheckAutomaticCandidate(index);
       if (result) return {};
       cause = result.error().message;
     }
@@ -146,6 +186,10 @@ class Standby {
     if (cluster_.map.IsServerRemoved(options_.server_index))
       co_return MakeError(EIDRM, "server {} has been removed with its set", options_.server_index);
     if (IsNewerThanMembers() || IsDivergedFromMembers()) co_return {};
+    if (MayHoldLostWrites()) {
+      if (comparison_.IsEmpty()) comparison_.Spawn(CompareWithMembers());
+      co_return {};
+    }
     if (const std::optional<size_t> member_index = survey_.FindMemberIndex(options_.server_index)) {
       // The survey may be outdated, or `server replace` may not have been run yet, so the server waits.
       const Result<> at_address =
@@ -169,7 +213,7 @@ class Standby {
     required_capacity_bytes_ = 0;
     CO_RETURN_IF_ERROR(co_await CheckNotMoved());
     for (const Replacement& replacement : ListCandidates()) {
-      if (metadata_.claim || !CheckCandidate(survey_, replacement.member_index)) continue;
+      if (metadata_.claim || !CheckAutomaticCandidate(replacement.member_index)) continue;
       const Result<> reachable = co_await CheckReachability(survey_, replacement.member_index);
       if (!reachable && !std::exchange(has_logged_reachability_, true))
         spdlog::warn("this server replaces no member, because {}", reachable.error().message);
@@ -238,9 +282,16 @@ class Standby {
       return MakeError(EBUSY, "its store is newer than the adopted backup of set {}", own_set_index);
     if (IsDivergedFromMembers())
       return MakeError(EBUSY, "its store has a diverged history of set {}", own_set_index);
+    if (MayHoldLostWrites())
+      return MakeError(EBUSY, "it may have the only copy of writes that set {} has lost", own_set_index);
     if (retired_store_ && HasLostKeys(survey, own_set_index))
       return MakeError(EBUSY, "it may have the only records of the keys that set {} has lost", own_set_index);
     return CheckReplacement(survey, member_index, store_, options_.failure_domain);
+  }
+
+  Result<> CheckAutomaticCandidate(size_t member_index) const {
+    RETURN_IF_ERROR(CheckCandidate(survey_, member_index));
+    return CheckHeadroom(survey_, member_index, store_);
   }
 
   // Fails with EIDRM if an operator has moved this server to another machine.
@@ -386,6 +437,7 @@ class Standby {
       const bool is_last_voter = co_await IsLastVoter(claim, membership);
       CountBranch("retired member rejoins");
       tasks_.CancelAll();
+      comparison_.CancelAll();
       retired_store_.reset();
       if (is_last_voter) {
         spdlog::info("no successor of this server has voted, so it keeps its records");
@@ -409,7 +461,8 @@ class Standby {
                  .member_id = claim.successor.id,
                  .member_index = claim.member_index,
                  .membership = std::move(membership),
-                 .has_old_blobs = store_.GetStatistics().blob_count > 0};
+                 .has_old_blobs = store_.GetStatistics().blob_count > 0,
+                 .skipped_member_ids = ListSkippedMembers(claim.member_index / kReplicaCount)};
     if (predecessor.server_index != metadata_.server_index) metadata_.predecessor = predecessor;
     co_await SaveDurably();
     co_return {};
@@ -523,6 +576,8 @@ class Standby {
     } else if (const auto* handover = std::get_if<HandoverRequest>(&request);
                handover != nullptr && retired_store_) {
       reply(co_await retired_store_->ReadHandoverPage(*handover));
+    } else if (const auto* start = std::get_if<WitnessStartRequest>(&request)) {
+      reply(Outcome<StartVerdict>(co_await WitnessStart(store_, *start)));
     } else if (read != nullptr && metadata_.member_id) {
       reply(Outcome<ReadBlobsRequest::Reply>(co_await ReadStoredBlobs(store_, *read)));
     } else {
@@ -552,7 +607,9 @@ class Standby {
   bool has_deleted_old_stores_ = false;
   Signal wake_{scheduler_};
   std::optional<RetiredStore> retired_store_;
+  std::optional<Key> unshared_key_;  // The latest result of RetiredStore::FindUnsharedKey.
   RpcServer rpc_server_;
+  TaskScope comparison_;
   TaskScope barrier_;
   TaskScope tasks_;
 };

@@ -255,8 +255,21 @@ bool Identity::LacksUnwitnessedStart(const PeerHeader& header) const {
          known != header.unwitnessed_starts[peer_index];
 }
 
+void Identity::RecordSkippedMember(MemberId member_id) {
+  if (std::ranges::count(metadata_.skipped_member_ids, member_id) > 0) return;
+  metadata_.skipped_member_ids.push_back(member_id);
+  Save();
+}
+
+void Identity::SetExternalWitness(std::optional<Member> witness) {
+  if (witness == metadata_.external_witness) return;
+  metadata_.external_witness = std::move(witness);
+  Save();
+}
+
 void Identity::StartVoting() {
   if (is_stopped_) return;
+  if (std::exchange(metadata_.is_newly_formatted, false)) Save();
   if (std::ranges::any_of(std::exchange(metadata_.unchecked_predecessors, {}),
                           &std::optional<Member>::has_value))
     Save();

@@ -80,6 +80,13 @@ struct ReplicaMetadata {
   // A peer that this replica has admitted, and whose disk has later proved to be rolled back. It lasts until
   // `repair`.
   std::optional<uint32_t> late_rollback_server_index;
+  // From `format server` until the first vote. The disk may replace one of a set that has run before.
+  bool is_newly_formatted = false;
+  // The members without which an operator has let a replica of this set vote. Each may have the only copy of
+  // a confirmed write.
+  std::vector<MemberId> skipped_member_ids;
+  // With LogState::kSealed: a server outside the set. A start then needs any two of it and the peers.
+  std::optional<Member> external_witness;
   UnknownFields unknown_fields;
 
   // The store belongs to its set, as far as it knows.
@@ -152,6 +159,9 @@ class Identity {
   void IncrementRecoveryCount();
   // REQUIRES: a peer has checked this start.
   void RecordUnwitnessedStart();
+  void RecordSkippedMember(MemberId member_id);
+  // REQUIRES: the log is complete, and is about to be sealed.
+  void SetExternalWitness(std::optional<Member> witness);
   void StartVoting();
   // See MonitorDisk.
   void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }

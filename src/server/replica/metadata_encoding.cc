@@ -35,6 +35,9 @@ inline constexpr auto kFields<ReplicaMetadata> = std::tuple{
     SparseField{27, &ReplicaMetadata::unwitnessed_starts},
     SparseField{28, &ReplicaMetadata::unchecked_predecessors},
     Field{29, &ReplicaMetadata::late_rollback_server_index},
+    Field{64, &ReplicaMetadata::is_newly_formatted},
+    Field{65, &ReplicaMetadata::skipped_member_ids},
+    Field{66, &ReplicaMetadata::external_witness},
 };
 
 namespace {

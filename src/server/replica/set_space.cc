@@ -33,7 +33,8 @@ void SetSpace::ObservePeer(size_t peer_index, const ServerStatus* status) {
   const uint64_t max_bytes =
       std::max(peer.data_bytes + peer.growth_bytes,
                SubtractSaturating(peer.usable_bytes, peer.data_bytes / kKeptGarbageDivisor));
-  data_limits_[peer_index] = {std::min(data_bytes + peer.growth_bytes, max_bytes), max_bytes};
+  data_limits_[peer_index] = {std::min(data_bytes + peer.growth_bytes, max_bytes), max_bytes,
+                              SubtractSaturating(peer.available_bytes, peer.growth_bytes)};
   if (peer.available_bytes == 0) data_limits_[peer_index] = DataLimit();
   PeerSize& size = sizes_[peer_index];
   const auto [low_bytes, high_bytes] = std::minmax(size.usable_bytes, peer.usable_bytes);
@@ -51,11 +52,15 @@ void SetSpace::CountHealedBytes(uint64_t byte_count) {
   }
 }
 
-uint64_t SetSpace::GetPeerAvailableBytes(uint64_t data_bytes) const {
+uint64_t SetSpace::GetPeerAvailableBytes(uint64_t data_bytes, bool includes_garbage) const {
   uint64_t limit = UINT64_MAX;
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    if (sizes_[index].capacity_bytes != 0)
-      limit = std::min(limit, data_limits_[index].value_or(DataLimit{sizes_[index].usable_bytes}).bytes);
+    if (sizes_[index].capacity_bytes == 0) continue;
+    const DataLimit peer = data_limits_[index].value_or(DataLimit{sizes_[index].usable_bytes});
+    const bool adds_garbage = includes_garbage && peer.bytes > data_bytes;
+    limit = std::min(limit, adds_garbage ? std::max(peer.bytes, std::min(peer.bytes + peer.reclaimable_bytes,
+                                                                         peer.max_bytes))
+                                         : peer.bytes);
   }
   return SubtractSaturating(limit, data_bytes);
 }
@@ -73,13 +78,17 @@ uint8_t SetSpace::GetUsedPercent() const {
 
 SpaceReport SetSpace::MakeReport() const {
   const StoreSpace space = store_.GetSpace();
+  // A store without free bytes refuses writes until the compaction has run.
+  const uint64_t available_bytes =
+      space.available_bytes == 0 ? 0 : space.available_bytes + space.reclaimable_bytes;
   SpaceReport report{
       .data_bytes = space.data_bytes,
       .usable_bytes = space.usable_bytes,
-      .available_bytes = space.available_bytes,
+      .available_bytes = available_bytes,
       .growth_bytes = space.growth_bytes,
       .set_capacity_bytes = space.capacity_bytes,
-      .set_available_bytes = std::min(space.available_bytes, GetPeerAvailableBytes(space.data_bytes))};
+      .set_available_bytes =
+          std::min(available_bytes, GetPeerAvailableBytes(space.data_bytes, /*includes_garbage=*/true))};
   for (const PeerSize& size : sizes_) {
     if (size.capacity_bytes != 0)
       report.set_capacity_bytes = std::min(report.set_capacity_bytes, size.capacity_bytes);

@@ -37,10 +37,11 @@ class SetSpace {
   // In local data bytes.
   struct DataLimit {
     uint64_t bytes = 0;
-    uint64_t max_bytes = 0;  // Once this replica has all of the peer's data.
+    uint64_t max_bytes = 0;          // Once this replica has all of the peer's data.
+    uint64_t reclaimable_bytes = 0;  // By which the peer's compaction will raise `bytes`.
   };
 
-  uint64_t GetPeerAvailableBytes(uint64_t data_bytes) const;
+  uint64_t GetPeerAvailableBytes(uint64_t data_bytes, bool includes_garbage = false) const;
 
   Store& store_;
   std::array<PeerSize, kReplicaCount> sizes_;

@@ -19,6 +19,8 @@ constexpr int kMaxIdleAllocationCount = 10;
 constexpr uint64_t kReservedSegmentCount = 8;
 // Up to this share of the capacity, what the store cannot use counts as overhead of the file system.
 constexpr uint64_t kMaxOverheadPercent = 10;
+// Compaction may leave this share of the live bytes as garbage.
+constexpr uint64_t kUncompactedGarbageDivisor = 8;
 // A row takes more memory than space in the index. A wrong estimate costs only a failed attempt.
 constexpr uint64_t kMemoryBytesPerIndexByte = 4;
 
@@ -198,12 +200,17 @@ StoreSpace SpaceMonitor::GetSpace() const {
   uint64_t overhead_bytes = unused_bytes - free_bytes;
   if (overhead_bytes > log_reserve_bytes_ + capacity_bytes / 100 * kMaxOverheadPercent)
     overhead_bytes = log_reserve_bytes_;
+  const uint64_t live_bytes = core_.state.segments.GetLiveBytes();
+  // A replay needs the newest segments.
+  const uint64_t kept_bytes =
+      live_bytes + live_bytes / kUncompactedGarbageDivisor + core_.superblock.segment_bytes;
   return {.capacity_bytes = capacity_bytes,
           .reserve_bytes = reserve_bytes,
           .data_bytes = core_.state.totals.blob_bytes + index_bytes_,
           .usable_bytes = SubtractSaturating(capacity_bytes, reserve_bytes + overhead_bytes),
           .available_bytes = SubtractSaturating(free_bytes, reserve_bytes),
-          .growth_bytes = SubtractSaturating(unused_bytes, reserve_bytes + overhead_bytes)};
+          .growth_bytes = SubtractSaturating(unused_bytes, reserve_bytes + overhead_bytes),
+          .reclaimable_bytes = SubtractSaturating(core_.state.segments.GetTotalBytes(), kept_bytes)};
 }
 
 }  // namespace mendfs

@@ -107,6 +107,7 @@ struct StoreSpace {
   uint64_t available_bytes = 0;  // The free bytes beyond the reserve.
   // Like `available_bytes`, if large files outside the store went away. A store that was set aside is one.
   uint64_t growth_bytes = 0;
+  uint64_t reclaimable_bytes = 0;  // The garbage that compaction frees once the free bytes run low.
 };
 
 struct StoreStatistics {

@@ -40,7 +40,9 @@ void SegmentTable::Extend(SegmentNumber number, uint64_t size) {
 
 void SegmentTable::CountFragment(std::string_view key, const Fragment& fragment, int64_t sign) {
   SegmentUsage& usage = segments_[fragment.location.segment];
-  usage.live_bytes += sign * GetFootprint(key, fragment);
+  const uint64_t byte_change = sign * GetFootprint(key, fragment);
+  usage.live_bytes += byte_change;
+  live_bytes_ += byte_change;
   if (fragment.blob_offset != 0) usage.appended_count += sign;
   changed_.insert(fragment.location.segment);
 }
@@ -53,6 +55,7 @@ void SegmentTable::Drop(SegmentNumber number) {
 void SegmentTable::Load(SegmentNumber number, SegmentUsage usage) {
   segments_.emplace(number, usage);
   total_bytes_ += usage.size;
+  live_bytes_ += usage.live_bytes;
 }
 
 bool StoreState::Apply(const LogRecord& record) {

@@ -30,6 +30,7 @@ class SegmentTable {
 
   const absl::btree_map<SegmentNumber, SegmentUsage>& GetSegments() const { return segments_; }
   uint64_t GetTotalBytes() const { return total_bytes_; }
+  uint64_t GetLiveBytes() const { return live_bytes_; }
   // Returns the segments that changed or were dropped since the previous call.
   absl::btree_set<SegmentNumber> TakeChanged() { return std::exchange(changed_, {}); }
 
@@ -37,6 +38,7 @@ class SegmentTable {
   absl::btree_map<SegmentNumber, SegmentUsage> segments_;
   absl::btree_set<SegmentNumber> changed_;
   uint64_t total_bytes_ = 0;
+  uint64_t live_bytes_ = 0;
 };
 
 // A lookup tries `active`, then `frozen`, then the index.

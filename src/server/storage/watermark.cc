@@ -45,6 +45,7 @@ Result<> Watermark::Create(Volume& volume, uint64_t store_id) {
 Result<Watermark> Watermark::Load(Volume& volume, uint64_t store_id, const StoreOptions& options) {
   Watermark watermark(volume, store_id);
   watermark.is_adopted_ = options.adopts_copy;
+  watermark.adopts_only_sealed_log_ = options.adopts_only_sealed_log;
   const Result<IdentifiedFile> file = volume.ReadWatermark();
   if (!file && (IsDamage(file.error()) || HasDeviceError(file))) return watermark;
   RETURN_IF_ERROR(file);
@@ -71,7 +72,16 @@ uint64_t Watermark::ComputeVolatileId(uint64_t boot_id) const {
 
 LogState Watermark::DecideLogState(LogPosition last_position, bool has_torn_batch, uint64_t boot_id) const {
   const LogState state = content_.evidence.state;
-  if (is_adopted_) return LogState::kAdopted;
+  const bool ends_at_shutdown =
+      content_.boot_id == kAnyBootId && !has_torn_batch &&
+      (last_position == content_.position || last_position == content_.position + 1);
+  // The image of a running server lacks its later writes, and only a silent peer may have them.
+  if (is_adopted_) {
+    const bool is_proven =
+        state == LogState::kComplete || state == LogState::kSealed || state == LogState::kAdopted;
+    return (ends_at_shutdown && is_proven) || !adopts_only_sealed_log_ ? LogState::kAdopted
+                                                                       : LogState::kDetached;
+  }
   if (state == LogState::kRolledBack) return LogState::kDetached;
   // An older volatile watermark belongs to an earlier container.
   if (volatile_position_ > 0 && volatile_position_ >= content_.position &&
@@ -79,9 +89,6 @@ LogState Watermark::DecideLogState(LogPosition last_position, bool has_torn_batc
     return state;
   if (content_.boot_id == boot_id)
     return IsEnabled(SafetyRule::kCrashNeedsVolatileWatermark) ? LogState::kDetached : state;
-  const bool ends_at_shutdown =
-      content_.boot_id == kAnyBootId && !has_torn_batch &&
-      (last_position == content_.position || last_position == content_.position + 1);
   // Nobody would detect a second start from a shutdown without a witness, as of an offline command.
   if (ends_at_shutdown && (state != LogState::kComplete || content_.position == 0)) return state;
   return state == LogState::kDetached ? state : LogState::kIncomplete;

@@ -70,6 +70,7 @@ class Watermark {
   // The same, unless a rollback is accepted. The log must reach it.
   LogPosition min_last_position_ = 0;
   bool is_adopted_ = false;
+  bool adopts_only_sealed_log_ = false;
   bool has_file_ = false;
 };
 

@@ -100,7 +100,7 @@ class StopCheck {
     // The server itself may be the only one that some client still reaches.
     if (summary_.servers[stop_.member_index].IsVoting()) steps.Spawn(SurveyClients(stop_.member_index));
     for (const size_t index : peer_indexes_) steps.Spawn(SurveyClients(index));
-    steps.Spawn(WaitForCopies());
+    steps.Spawn(WaitUntilPeersHoldAll(set_, summary_, stop_.member_index, repair_timeout_));
     Result<> result = co_await steps.Join();
     // A stalled disk is the more useful reason, because it also blocks the barriers.
     for (const size_t index : peer_indexes_) steps.Spawn(ProbeDisk(index));
@@ -133,34 +133,6 @@ class StopCheck {
     co_return {};
   }
 
-  // A backlog is never empty under load, so barriers decide.
-  Task<Result<>> WaitForCopies() {
-    const TimePoint deadline = scheduler_.GetTime() + repair_timeout_;
-    // Every acknowledged record is on one of the peers, so they need only each other.
-    TaskGroup barriers(scheduler_);
-    for (const size_t index : peer_indexes_)
-      barriers.Spawn(PassBarrier(index, {HealStage::kRecords, stop_.member_index % kReplicaCount}, deadline));
-    CO_RETURN_IF_ERROR(co_await barriers.Join());
-    // The other peer may be copying blobs for days, after a rebuild.
-    const auto get_missing_blobs = [&](size_t index) {
-      const ServerStatus& status = *summary_.servers[index].status;
-      return std::pair(status.missing_blob_age_nanoseconds.value_or(INT64_MAX), status.audit_bytes);
-    };
-    co_return co_await PassBarrier(std::ranges::min(peer_indexes_, {}, get_missing_blobs),
-                                   {HealStage::kBlobs}, deadline);
-  }
-
-  Task<Result<>> PassBarrier(size_t index, HealBarrierRequest request, TimePoint deadline) {
-    while (!co_await CallReplica(set_, index % kReplicaCount, request, deadline)) {
-      if (scheduler_.GetTime() >= deadline) {
-        co_return MakeError(EBUSY, "set {} is still being repaired after {} s; see `mendfs heal status`",
-                            stop_.member_index / kReplicaCount, repair_timeout_ / 1s);
-      }
-      co_await scheduler_.Sleep(set_.GetTiming().digest_interval / 2);
-    }
-    co_return {};
-  }
-
   ReplicaSet& set_;
   Scheduler& scheduler_ = set_.GetCluster().scheduler;
   const HealSummary& summary_;
@@ -170,6 +142,35 @@ class StopCheck {
 };
 
 }  // namespace
+
+// A backlog is never empty under load, so barriers decide.
+Task<Result<>> WaitUntilPeersHoldAll(ReplicaSet& set, const HealSummary& summary, size_t member_index,
+                                     Duration timeout) {
+  Scheduler& scheduler = set.GetCluster().scheduler;
+  const TimePoint deadline = scheduler.GetTime() + timeout;
+  const auto pass_barrier = [&](size_t index, HealBarrierRequest request) -> Task<Result<>> {
+    while (!co_await CallReplica(set, index % kReplicaCount, request, deadline)) {
+      if (scheduler.GetTime() >= deadline) {
+        co_return MakeError(EBUSY, "set {} is still being repaired after {} s; see `mendfs heal status`",
+                            member_index / kReplicaCount, timeout / 1s);
+      }
+      co_await scheduler.Sleep(set.GetTiming().digest_interval / 2);
+    }
+    co_return {};
+  };
+  // Every acknowledged record is on one of the peers, so they need only each other.
+  const std::array<size_t, 2> peer_indexes = GetPeerServerIndexes(member_index);
+  TaskGroup barriers(scheduler);
+  for (const size_t index : peer_indexes)
+    barriers.Spawn(pass_barrier(index, {HealStage::kRecords, member_index % kReplicaCount}));
+  CO_RETURN_IF_ERROR(co_await barriers.Join());
+  // The other peer may be copying blobs for days, after a rebuild.
+  const auto get_missing_blobs = [&](size_t index) {
+    const ServerStatus& status = *summary.servers[index].status;
+    return std::pair(status.missing_blob_age_nanoseconds.value_or(INT64_MAX), status.audit_bytes);
+  };
+  co_return co_await pass_barrier(std::ranges::min(peer_indexes, {}, get_missing_blobs), {HealStage::kBlobs});
+}
 
 Task<Result<>> CheckStop(Session& admin_session, Session& client_session, std::set<size_t> server_indexes,
                          Duration repair_timeout) {

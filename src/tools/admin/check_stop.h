@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/session.h"
+#include "tools/admin/heal_summary.h"
 
 namespace mendfs {
 
@@ -16,5 +17,10 @@ namespace mendfs {
 // REQUIRES: the sessions hold the admin key and the client key, and the indexes are in range.
 Task<Result<>> CheckStop(Session& admin_session, Session& client_session, std::set<size_t> server_indexes,
                          Duration repair_timeout);
+
+// Returns once the two peers of the member hold all that their set has acknowledged. It does not wait for the
+// member, which may be slow. REQUIRES: both peers have a status in `summary`.
+Task<Result<>> WaitUntilPeersHoldAll(ReplicaSet& set, const HealSummary& summary, size_t member_index,
+                                     Duration timeout);
 
 }  // namespace mendfs

@@ -31,7 +31,7 @@ std::string FormatEntryPath(Key key, const absl::flat_hash_map<FileId, Key>& dir
 // Sorted by offset. They can overlap.
 Task<std::vector<BlobRange>> ListRangesOfAllReplicas(Session& session, const Key& inode_key, BlobId blob_id) {
   std::vector<BlobRange> ranges;
-  for (size_t index = 0; blob_id.IsGrowable() && index < kReplicaCount; ++index) {
+  for (size_t index = 0; index < kReplicaCount; ++index) {
     ListBlobRangesRequest request{inode_key, {blob_id}};
     if (const auto reply =
             co_await CallReplica(session.cluster.GetSetOfKey(inode_key), index, std::move(request)))

@@ -32,6 +32,8 @@ void AssessBacklogAge(std::span<ServerBacklog> members, size_t replica_index, co
   for (const size_t index : peer_indexes) {
     // A peer that does not vote compares nothing, so its marks only get older.
     if (!members[index].IsVoting()) continue;
+    // Nor does one that is slow confirm its marks. The other peer holds each record that the member lacks.
+    if (members[index].IsSlow() && !member.IsSlow()) continue;
     if (!has_history(index) && std::ranges::any_of(peer_indexes, has_history)) continue;
     const PeerBacklog& backlog = members[index].status->backlogs[replica_index];
     age = std::max(age, ToDuration(backlog.age_nanoseconds).value_or(Duration::max()));
@@ -95,6 +97,7 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timin
       members[index].bytes = std::max(members[index].bytes, peer.status->backlogs[index].file_bytes);
     }
   }
+  for (size_t index = 0; index < kReplicaCount; ++index) CompareWithPeers(members, index, timing);
   std::array<uint64_t, kReplicaCount> unavailable_bytes{};
   uint64_t reachable_bytes = 0;
   for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -102,7 +105,6 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timin
     member.is_backlog_known =
         std::ranges::count_if(members, &ServerBacklog::HasUsableStore) > (member.HasUsableStore() ? 1 : 0);
     member.client_failure = FindClientFailure(members, index);
-    CompareWithPeers(members, index, timing);
     if (member.IsVoting()) AssessBacklogAge(members, index, timing);
     if (member.status) {
       member.file_count = member.status->audit_count;
@@ -211,6 +213,9 @@ std::string ServerBacklog::DescribeState() const {
     cause = ": " + FormatError(status.error());
   } else if (status->state == ReplicaState::kStalled) {
     cause = ": its disk hangs, and completes no write";
+  } else if (status->is_newly_formatted) {
+    cause =
+        ": it is newly formatted, and needs both peers once; if its set has run before, empty its directory";
   } else if (status->is_disk_dead) {
     cause = ": its disk is dead";
   } else if (status->space.required_capacity_bytes > 0) {

@@ -42,7 +42,9 @@ struct ServerBacklog : ServerReport {
   HealRate rate;                     // Set by ComputeRates.
 
   bool IsVoting() const { return status && status->state == ReplicaState::kVoting; }
-  bool HasUsableStore() const { return status && status->state <= ReplicaState::kVoting; }
+  bool HasUsableStore() const {
+    return status && status->state <= ReplicaState::kVoting && !status->is_newly_formatted;
+  }
   // The incident of a spare says why it can replace no member.
   bool IsFreeSpare() const {
     return status && status->state == ReplicaState::kSpare && status->incidents.empty();

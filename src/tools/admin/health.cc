@@ -32,14 +32,16 @@ std::optional<std::string> DescribeWait(const HealSummary& summary, size_t membe
     return fmt::format(
         "start the server that server {0} has replaced, without which server {1} cannot prove that no "
         "confirmed "
-        "write is lost from disk. If it cannot start, `mendfs server replace --index {0}` ends the wait and "
+        "write is lost from disk. If it cannot start, `mendfs server replace --index {0} --accept-data-loss` "
+        "ends the wait and "
         "erases no store; any write that such a disk has lost and only the replaced server shares is then "
         "missing",
         summary.servers[member_index].server_index, fmt::join(waiting_indexes, " and server "));
   }
   return fmt::format(
       "start server {0}, without which server {1} cannot prove that no confirmed write is lost from disk. "
-      "If server {0} cannot start, `mendfs server replace --index {0}` ends the wait and erases no store; "
+      "If server {0} cannot start, `mendfs server replace --index {0} --accept-data-loss` ends the wait and "
+      "erases no store; "
       "any write that such a disk has lost and only server {0} shares is then missing",
       summary.servers[member_index].server_index, fmt::join(waiting_indexes, " and server "));
 }

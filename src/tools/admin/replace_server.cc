@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "base/task_group.h"
-#include "client/health/heal_barrier.h"
 #include "register/membership_proposer.h"
 #include "rpc/call.h"
 #include "rpc/server_connection.h"
+#include "tools/admin/check_stop.h"
 
 namespace mendfs {
 namespace {
@@ -39,6 +39,17 @@ Task<Result<size_t>> RequestClaim(Session& session, const HealSummary& summary, 
     if (!spare.status || spare.status->state == ReplicaState::kStalled ||
         spare.status->state == ReplicaState::kDamaged) {
       refusals += "; " + spare.DescribeState();
+      continue;
+    }
+    const auto is_too_small = [&](size_t index) {
+      const ServerBacklog& peer = summary.servers[index];
+      return peer.IsVoting() && IsSpareTooSmall(spare.status->capacity_bytes,
+                                                spare.status->space.usable_bytes, peer.status->space);
+    };
+    if (!spare_index && std::ranges::any_of(GetPeerServerIndexes(request.member_index), is_too_small)) {
+      refusals += fmt::format(
+          "; the disk of server {0} is too small or would be nearly full, and only --spare {0} accepts that",
+          spare.server_index);
       continue;
     }
     ServerConnection connection(session.cluster, spare.server_index, spare.address);
@@ -80,7 +91,10 @@ Task<Result<bool>> EndWaitForServer(Session& session, const HealSummary& summary
   const size_t set_index = member_index / kReplicaCount;
   const std::array<size_t, 2> peer_indexes = GetPeerServerIndexes(member_index);
   for (const size_t index : peer_indexes) {
-    if (summary.servers[index].HasUsableStore()) continue;
+    // A learner waits only after its copy.
+    const ServerBacklog& peer = summary.servers[index];
+    if (peer.HasUsableStore() || (peer.status && peer.status->awaited_peers[member_index % kReplicaCount]))
+      continue;
     co_return MakeError(EBUSY, "set {} needs server {}, because {}", set_index,
                         summary.servers[member_index].server_index, summary.servers[index].DescribeState());
   }
@@ -185,7 +199,7 @@ Task<Result<size_t>> ReplaceBySpare(Session& session, size_t server_index,
   if (summary.servers[*member_index].IsVoting()) {
     const auto is_behind = [&](size_t index) { return summary.servers[index].is_behind; };
     if (std::ranges::any_of(GetPeerServerIndexes(*member_index), is_behind) &&
-        !co_await PassHealBarriers(set))
+        !co_await WaitUntilPeersHoldAll(set, summary, *member_index, set.GetTiming().operation_timeout))
       co_return MakeError(EBUSY, "set {} is being repaired; run `mendfs heal wait` first", set_index);
   }
   CO_ASSIGN_OR_RETURN(const size_t claimant_index,

@@ -33,7 +33,7 @@ def reproduce():
         def end_wait_and_read():
             if cluster.get("/frame") == b"frame":
                 return True
-            messages.add(cluster.run("server", "replace", "--index", 0).text)
+            messages.add(cluster.run("server", "replace", "--index", 0, "--accept-data-loss").text)
             return cluster.get("/frame") == b"frame"
 
         if wait_until(end_wait_and_read, WAIT_SECONDS):

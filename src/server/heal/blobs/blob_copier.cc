@@ -93,7 +93,7 @@ Task<> BlobCopier::CopyAvailableRanges(const Key& key, Version referrer, std::ve
   const BlobFetchOptions options{.is_repair = true, .excluded_replica = replica.identity.GetReplicaIndex()};
   for (const size_t peer_index : replica.identity.GetPeerIndexes()) {
     std::erase_if(blob_ids, [&](const BlobId& id) {
-      return !id.IsGrowable() || replica.HasBlob(MakeBlobPrefix(key, id));
+      return (!id.IsGrowable() && id.size <= kBlobChunkBytes) || replica.HasBlob(MakeBlobPrefix(key, id));
     });
     if (blob_ids.empty()) co_return;
     if (!peers.GetChannel(peer_index).IsResponsive()) continue;

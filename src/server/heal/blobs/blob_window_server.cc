@@ -23,12 +23,17 @@ Task<BlobWindowListing> BlobWindowServer::ListWindow(const ListBlobWindowRequest
   const uint64_t window_id = replica_.scheduler.DrawRandom();
   std::vector<ListedBlob> listed_blobs;
   listed_blobs.reserve(window.blobs.size());
+  std::vector<BlobBytes> blobs;
+  blobs.reserve(window.blobs.size());
   for (size_t index = 0; index < window.blobs.size(); ++index) {
-    const BlobBytes& bytes = window.blobs[index];
-    listed_blobs.push_back({{std::move(window.keys[index]), bytes.GetEnd()}, bytes.GetOffset()});
+    BlobBytes& bytes = window.blobs[index];
+    ListedBlob listed{{std::move(window.keys[index]), bytes.GetEnd()}, bytes.GetOffset()};
+    // The audit copies a blob that cannot grow and that damage has divided.
+    if (!listed.IsValid()) continue;
+    listed_blobs.push_back(std::move(listed));
+    blobs.push_back(std::move(bytes));
   }
-  if (!window.blobs.empty())
-    windows_.push_back({window_id, std::move(window.blobs), replica_.scheduler.GetTime()});
+  if (!blobs.empty()) windows_.push_back({window_id, std::move(blobs), replica_.scheduler.GetTime()});
   if (windows_.size() > kMaxWindowCount)
     windows_.erase(std::ranges::min_element(windows_, {}, &Window::use_time));
   co_return {window_id, std::move(listed_blobs), window.read_bytes, window.next_address};

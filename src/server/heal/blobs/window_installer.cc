@@ -96,7 +96,7 @@ Task<uint64_t> WindowInstaller::StoreBlobs(std::span<const uint32_t> indexes, st
       continue;
     }
     const BlobId id = prefix.GetId();
-    if (file.has_pages && std::ranges::binary_search(file.sorted_ids, id))
+    if (file.has_pages && blobs[rank].GetSize() == id.size && std::ranges::binary_search(file.sorted_ids, id))
       pages_.Insert(prefix.key, blobs[rank].GetView());
     const uint32_t referenced_size = GetReferencedSize(file, id);
     if (id.size >= referenced_size && replica_.store.GetBlobSize(prefix.key) < referenced_size)

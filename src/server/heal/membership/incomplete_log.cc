@@ -16,11 +16,13 @@ Task<> LogVerifier::VerifyLog() {
   Replica& replica = context_.replica;
   const Identity& identity = replica.identity;
   const LogEvidence evidence = replica.store.GetLogEvidence();
+  if (identity.GetMetadata().is_newly_formatted && IsEnabled(SafetyRule::kFirstVoteNeedsBothPeers))
+    co_await VerifySetIsNew();
   if (evidence.state == LogState::kComplete) co_return;
   if (evidence.state == LogState::kSealed) {
     // The sources of a learner, and its later peers if it is a sole survivor, have checked it.
     if (identity.GetMetadata().is_learner || identity.IsSoleSurvivor() ||
-        !IsEnabled(SafetyRule::kStartNeedsWitness) || co_await WaitForWitness(evidence.witness_index))
+        !IsEnabled(SafetyRule::kStartNeedsWitness) || co_await WaitForWitnesses(evidence.witness_index))
       co_return;
   } else {
     spdlog::info("the log may lack confirmed writes, as after a power cut; comparing it with the peers");
@@ -33,11 +35,35 @@ Task<> LogVerifier::VerifyLog() {
     co_await AnnounceUnwitnessedStart();
 }
 
-Outcome<bool> LogVerifier::HandleSkipPeer(const SkipPeerRequest& request) {
+// Only a peer's store can tell that the set has run before, so no other answer and no operator ends the wait.
+Task<> LogVerifier::VerifySetIsNew() {
   const Identity& identity = context_.replica.identity;
+  const auto has_store = [](const PeerHeader& header) { return header.state <= ReplicaState::kVoting; };
+  const auto matches_peer = [&](const auto& predicate, size_t index) {
+    const std::optional<PeerHeader>& header = monitor_.GetHeader(index);
+    return header && predicate(*header);
+  };
+  const std::array<size_t, 2> peer_indexes = identity.GetPeerIndexes();
+  if (identity.IsSoleSurvivor()) co_return;
+  if (!matches_peer(has_store, peer_indexes[0]) || !matches_peer(has_store, peer_indexes[1])) {
+    spdlog::info("this server is newly formatted, and votes once both peers have answered with a store");
+    co_await monitor_.WaitForPeers(2, has_store);
+  }
+  // An earlier disk of this server may have confirmed writes before it announced a position.
+  const auto has_voted = [](const PeerHeader& header) { return header.position > 0; };
+  if (matches_peer(has_voted, peer_indexes[0]) || matches_peer(has_voted, peer_indexes[1]))
+    co_await ReplaceLostVotes(/*waits_for_silent_peers=*/true);
+}
+
+Outcome<bool> LogVerifier::HandleSkipPeer(const SkipPeerRequest& request) {
+  Identity& identity = context_.replica.identity;
   for (const size_t peer_index : identity.GetPeerIndexes()) {
     const Member& member = identity.GetMetadata().membership.members[peer_index];
     if (member.server_index != request.server_index || member.id != request.member_id) continue;
+    // That precedes every vote in the log.
+    identity.RecordSkippedMember(member.id);
+    if (const std::optional<Member>& predecessor = identity.GetMetadata().unchecked_predecessors[peer_index])
+      identity.RecordSkippedMember(predecessor->id);
     if (std::exchange(skipped_member_ids_[peer_index], member.id) != member.id &&
         awaited_peers_[peer_index]) {
       CountBranch("operator ends the wait for a peer");
@@ -48,27 +74,44 @@ Outcome<bool> LogVerifier::HandleSkipPeer(const SkipPeerRequest& request) {
   return tl::unexpected(Status::kWrongEpoch);
 }
 
-// The lower index has priority, so that two members name each other if a whole set shuts down.
-Task<size_t> LogVerifier::ChooseWitness() {
-  std::array<size_t, 2> peer_indexes = context_.replica.identity.GetPeerIndexes();
-  std::ranges::sort(peer_indexes);
-  // The monitor's headers may be a second old.
-  std::array<std::optional<ReplicaState>, kReplicaCount> states;
+// The monitor's headers may be a second old.
+Task<PeerStatuses> LogVerifier::FetchPeerStatuses() {
+  PeerStatuses statuses;
   const TimePoint deadline = context_.scheduler.GetTime() + context_.replica.timing.digest_interval / 2;
-  const auto fetch_state = [&](size_t index) -> Task<> {
-    const Outcome<ServerStatus> status =
+  const auto fetch_status = [&](size_t index) -> Task<> {
+    Outcome<ServerStatus> status =
         co_await CallReplica(context_.GetPeers(), index, StatusRequest{}, deadline);
-    if (status) states[index] = status->state;
+    if (status) statuses[index] = std::move(*status);
   };
   TaskScope calls;
-  for (const size_t index : peer_indexes) calls.Spawn(fetch_state(index));
-  while (!calls.IsEmpty() && states[peer_indexes[0]] != ReplicaState::kVoting &&
-         context_.scheduler.GetTime() < deadline)
+  for (const size_t index : context_.replica.identity.GetPeerIndexes()) calls.Spawn(fetch_status(index));
+  while (!calls.IsEmpty() && context_.scheduler.GetTime() < deadline)
     co_await context_.scheduler.Sleep(context_.replica.timing.vote_hedge_delay);
-  co_return std::ranges::max(peer_indexes, {}, [&](size_t index) {
-    return std::tuple(states[index] == ReplicaState::kVoting, states[index] == ReplicaState::kStarting,
-                      states[index] ? std::nullopt : monitor_.GetVotingTime(index));
+  co_return statuses;
+}
+
+Task<> LogVerifier::NameWitnesses(std::string failure_domain) {
+  Replica& replica = context_.replica;
+  const PeerStatuses statuses = co_await FetchPeerStatuses();
+  const auto has_store = [&](size_t index) {
+    return statuses[index] && statuses[index]->state <= ReplicaState::kVoting;
+  };
+  // The lower index has priority, so that two members name each other if a whole set shuts down.
+  std::array<size_t, 2> peer_indexes = replica.identity.GetPeerIndexes();
+  std::ranges::sort(peer_indexes);
+  const size_t witness_index = std::ranges::max(peer_indexes, {}, [&](size_t index) {
+    return std::tuple(has_store(index) && statuses[index]->state == ReplicaState::kVoting, has_store(index),
+                      statuses[index] ? std::nullopt : monitor_.GetVotingTime(index),
+                      !replica.identity.IsPeerLagging(index));
   });
+  // Beside a dead peer, the set needs the other one anyway.
+  std::optional<Member> external_witness;
+  if (has_store(peer_indexes[0]) == has_store(peer_indexes[1]))
+    external_witness = co_await RegisterExternalWitness(context_, std::move(failure_domain), statuses);
+  // All starts from the image of an earlier shutdown must have the same witnesses.
+  if (replica.store.GetLogEvidence().state != LogState::kComplete) co_return;
+  replica.identity.SetExternalWitness(std::move(external_witness));
+  replica.store.SetWitness(witness_index);
 }
 
 // While this replica does not vote, a learner takes over the records of its predecessor.
@@ -112,18 +155,42 @@ void LogVerifier::SetAwaitedPeers(ReplicaMask peers) {
   }
 }
 
-// All starts from one image of the disk have the same witness. It remembers the position of the first, and
-// therefore detects the others as rollbacks.
-Task<bool> LogVerifier::WaitForWitness(size_t witness_index) {
+Task<LogVerifier::WitnessAnswers> LogVerifier::AskWitnesses(size_t witness_index, size_t required_count) {
+  const Identity& identity = context_.replica.identity;
+  const bool has_external_witness = identity.GetMetadata().external_witness.has_value();
+  WitnessAnswers answers;
+  for (const size_t index : identity.GetPeerIndexes()) {
+    if (index != witness_index && !has_external_witness) continue;
+    const PeerAnswer answer = co_await AskPeer(index);
+    answers.silent_peers[index] = answer == PeerAnswer::kSilent;
+    answers.lacks_store |= answer == PeerAnswer::kNoStore;
+    if (answer != PeerAnswer::kChecked) continue;
+    ++answers.checked_count;
+    if (monitor_.GetKnownPosition(index).boot_id == identity.GetBootId()) ++answers.storing_count;
+  }
+  if (has_external_witness && answers.checked_count < required_count) {
+    const ExternalAnswer answer = co_await AskExternalWitness(context_);
+    answers.checked_count += answer.has_checked ? 1 : 0;
+    answers.storing_count += answer.has_stored ? 1 : 0;
+  }
+  co_return answers;
+}
+
+// All starts from one image of the disk need the same witness, or two of the same three. One therefore
+// remembers the position of the first, and detects the others as rollbacks.
+Task<bool> LogVerifier::WaitForWitnesses(size_t witness_index) {
   Identity& identity = context_.replica.identity;
+  const size_t required_count =
+      identity.GetMetadata().external_witness && IsEnabled(SafetyRule::kStartNeedsTwoWitnesses) ? kQuorumSize
+                                                                                                : 1;
   for (bool has_announced = false;;) {
-    const PeerAnswer answer = co_await AskPeer(witness_index);
-    SetAwaitedPeers(answer == PeerAnswer::kSilent ? 1U << witness_index : 0);
-    if (answer == PeerAnswer::kNoStore) co_return false;
+    const WitnessAnswers answers = co_await AskWitnesses(witness_index, required_count);
+    const bool is_checked = answers.checked_count >= required_count;
+    SetAwaitedPeers(is_checked ? ReplicaMask() : answers.silent_peers);
+    if (!is_checked && answers.lacks_store) co_return false;
     // The new position would hide a rollback from the next start, so it follows the check.
-    if (answer == PeerAnswer::kChecked && identity.GetState() == ReplicaState::kStarting) {
-      if (!IsEnabled(SafetyRule::kWitnessStoresStart) ||
-          monitor_.GetKnownPosition(witness_index).boot_id == identity.GetBootId())
+    if (is_checked && identity.GetState() == ReplicaState::kStarting) {
+      if (!IsEnabled(SafetyRule::kWitnessStoresStart) || answers.storing_count >= required_count)
         co_return true;
       if (!std::exchange(has_announced, true)) {
         identity.AnnouncePosition();

@@ -1,5 +1,5 @@
 // Decides which peers a replica needs before it votes. A log that may lack confirmed batches needs both,
-// because either may be the only one that shares the lost writes. A shutdown needs only its witness. See
+// because either may be the only one that shares the lost writes. A shutdown needs only its witnesses. See
 // journal/admission.md.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "server/heal/heal_context.h"
+#include "server/heal/membership/external_witness.h"
 #include "server/heal/peer_monitor.h"
 
 namespace mendfs {
@@ -22,8 +23,8 @@ class LogVerifier {
   // By replica index: the silent peers for which VerifyLog waits.
   ReplicaMask GetAwaitedPeers() const { return awaited_peers_; }
   Outcome<bool> HandleSkipPeer(const SkipPeerRequest& request);
-  // For a shutdown: the replica index of the peer that is most likely to answer at the next start.
-  Task<size_t> ChooseWitness();
+  // For a shutdown: decides whose check the next start needs, and tells the store.
+  Task<> NameWitnesses(std::string failure_domain);
 
  private:
   enum class PeerAnswer : uint8_t {
@@ -32,11 +33,21 @@ class LogVerifier {
     kSilent,   // Or it has yet to take over the store of a retired member.
   };
 
+  struct WitnessAnswers {
+    size_t checked_count = 0;
+    size_t storing_count = 0;  // Of those, the ones that have stored a position of this start.
+    bool lacks_store = false;
+    ReplicaMask silent_peers;
+  };
+
+  Task<PeerStatuses> FetchPeerStatuses();
+  Task<> VerifySetIsNew();
   Task<bool> AwaitsHandover(size_t peer_index);
   Task<PeerAnswer> AskPeer(size_t peer_index);
   void SetAwaitedPeers(ReplicaMask peers);
-  // Returns false if the witness has no store.
-  Task<bool> WaitForWitness(size_t witness_index);
+  Task<WitnessAnswers> AskWitnesses(size_t witness_index, size_t required_count);
+  // Returns false if they do not suffice, because one has no store.
+  Task<bool> WaitForWitnesses(size_t witness_index);
   Task<> ReplaceLostVotes(bool waits_for_silent_peers);
   bool HasRecoveryCount(const PeerHeader& header) const;
   Task<> AnnounceRecoveryCount();

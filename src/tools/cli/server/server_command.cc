@@ -12,7 +12,8 @@
 namespace mendfs {
 namespace {
 
-constexpr Duration kShutdownTimeout = 1s;
+// Below TimeoutStopSec of the systemd unit. A disk that hangs ends the shutdown earlier.
+constexpr Duration kShutdownTimeout = 80s;
 
 struct ServerArguments {
   ServerSelection selection;
@@ -39,7 +40,7 @@ Result<> RunServer(const ServerArguments& arguments) {
   TcpNetwork client_network(loop, std::move(client_options));
   server.node_options.client_network = &client_network;
   PosixDisk disk(loop, server.directory);
-  Signal shutdown(loop);
+  ShutdownRequest shutdown(loop);
   std::optional<Error> error;
   const auto run_node = [&]() -> Task<> {
     error = co_await RunNode(loop, network, disk, server.node_options, &shutdown);
@@ -50,8 +51,15 @@ Result<> RunServer(const ServerArguments& arguments) {
   tasks.Spawn(run_node());
   loop.Run();
   if (error) return tl::unexpected(*error);
-  shutdown.NotifyAll();
-  loop.RunUntilStopped(wait_for_timeout());
+  shutdown.SetRequested(true);
+  const bool has_timed_out = loop.RunUntilStopped(wait_for_timeout()).has_value();
+  if (!error) {
+    return MakeError(ETIMEDOUT,
+                     "the log is not sealed, so this server may need both peers after a reboot: {}",
+                     has_timed_out ? fmt::format("the shutdown has taken {} s", kShutdownTimeout / 1s)
+                                   : "a second signal has ended the shutdown");
+  }
+  if (error->code != ECANCELED) return tl::unexpected(*error);
   spdlog::info("stopped by a signal");
   return {};
 }

@@ -78,9 +78,11 @@ Result<> SalvageDirectory(const SelectedServer& server) {
   return loop.RunUntilComplete(SalvageStore(disk, options));
 }
 
-Result<> AdoptDirectory(const ServerSelection& selection) {
+Result<> AdoptDirectory(const RecoverArguments& arguments) {
+  const ServerSelection& selection = arguments.selection;
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(selection));
   server.config.store.adopts_copy = true;
+  server.config.store.adopts_only_sealed_log = !arguments.accepts_data_loss;
   RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
   const auto adopt_store = [&] {
     return UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
@@ -93,7 +95,8 @@ Result<> AdoptDirectory(const ServerSelection& selection) {
   RETURN_IF_ERROR(result);
   fmt::print(
       "Adopted {} as server {}. Once all members of its set vote, run `mendfs repair`; until then, deleted "
-      "files keep their space.\n",
+      "files keep their space.\nIf the server has run since this copy was made, later writes that no other "
+      "running member has are missing.\n",
       server.directory.string(), selection.server_index);
   return {};
 }
@@ -301,14 +304,12 @@ CLI::App& AddRecoverOptions(
 }  // namespace
 
 void AddDirectorySubcommands(CLI::App& server) {
-  const auto selection = std::make_shared<ServerSelection>();
   CLI::App& adopt = *server.add_subcommand("adopt", "Declare a moved or copied directory the original");
   adopt.footer(
       "Only for a directory that was copied after its server stopped for the last time. Adopting an older\n"
       "copy can lose acknowledged writes; start a server on it without this command and it is rebuilt.\n"
       "The addresses in the configuration replace those that `server replace` stored in the directory.");
-  AddServerSelectionOptions(adopt, *selection);
-  SetAction(adopt, [selection] { return AdoptDirectory(*selection); });
+  AddRecoverOptions(adopt, "Vote beside a silent peer even if the server was not shut down", AdoptDirectory);
 
   const auto arguments = std::make_shared<RecoverArguments>();
   CLI::App& recover =

@@ -19,6 +19,7 @@ struct ReplaceArguments {
   std::optional<std::string> address;
   std::optional<size_t> spare_index;
   std::optional<std::string> failure_domain;
+  bool accepts_data_loss = false;
 };
 
 struct CheckStopArguments {
@@ -66,10 +67,19 @@ Result<> MoveServer(CommandClient& client, const ReplaceArguments& arguments, co
 }
 
 // Returns whether a peer has waited for the server.
-Result<bool> EndWait(CommandClient& client, size_t server_index) {
+Result<bool> EndWait(CommandClient& client, const ReplaceArguments& arguments) {
+  const size_t server_index = arguments.server_index;
   ASSIGN_OR_RETURN(const HealSummary summary, client.FetchSummary());
   const std::optional<size_t> member_index = summary.FindMemberIndex(server_index);
   if (!member_index) return false;
+  if (const std::vector<size_t> waiting_indexes = summary.ListWaitingPeers(*member_index);
+      !waiting_indexes.empty() && !arguments.accepts_data_loss) {
+    return MakeError(
+        EBUSY,
+        "server {0} waits for server {1}, which may have the only copy of confirmed writes; start "
+        "server {1}, or add --accept-data-loss to let set {2} vote without them",
+        fmt::join(waiting_indexes, " and server "), server_index, *member_index / kReplicaCount);
+  }
   ASSIGN_OR_RETURN(const bool has_ended_wait,
                    client.loop.RunUntilComplete(EndWaitForServer(client.session, summary, *member_index)));
   if (!has_ended_wait) return false;
@@ -90,9 +100,9 @@ Result<> CheckServerExists(CommandClient& client, size_t server_index) {
 Result<> ReplaceServer(const ReplaceArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
   RETURN_IF_ERROR(CheckServerExists(*client, arguments.server_index));
-  ASSIGN_OR_RETURN(const bool has_ended_wait, EndWait(*client, arguments.server_index));
+  ASSIGN_OR_RETURN(const bool has_ended_wait, EndWait(*client, arguments));
   if (arguments.address) return MoveServer(*client, arguments, *arguments.address);
-  // A replaced server erases its store, which may have the only copy of a lost write.
+  // Only a member returns a lost write to its set.
   if (has_ended_wait && !arguments.spare_index) {
     fmt::print(
         "Server {0} stays a member and keeps its store, so start it again if you can. To give it up, run "
@@ -136,11 +146,8 @@ void AddMembershipSubcommands(CLI::App& server) {
       "votes. With it, a dead server moves to a new machine; that rewrites the configuration file, and is "
       "safe\n"
       "to repeat.\n\n"
-      "If the other servers wait for a silent one, as after a power cut, it first lets them vote without "
-      "it,\n"
-      "and then stops unless --address or --spare is given. Writes that their disks have lost, and that "
-      "only\n"
-      "the silent server shares, are then missing.");
+      "If the other servers wait for a silent one, as after a power cut, it needs --accept-data-loss.\n"
+      "It then lets them vote without that server, and stops unless --address or --spare is given.");
   AddConfigOption(replace, replacement->config_path);
   replace.add_option("--index", replacement->server_index, "The index of the server to replace")->required();
   CLI::Option* address =
@@ -153,6 +160,8 @@ void AddMembershipSubcommands(CLI::App& server) {
   replace
       .add_option("--spare", replacement->spare_index, "The index of the spare; default: the first that fits")
       ->excludes(address);
+  replace.add_flag("--accept-data-loss", replacement->accepts_data_loss,
+                   "Give up the writes that a waiting server has lost and only this one shares");
   SetAction(replace, [replacement] { return ReplaceServer(*replacement); });
 
   const auto arguments = std::make_shared<CheckStopArguments>();
