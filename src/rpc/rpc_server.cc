@@ -194,10 +194,13 @@ ServerStatus RpcServer::CompleteStatus(ServerStatus status) const {
 
 ProgramList RpcServer::ListOlderPrograms(const ListOlderProgramsRequest& request) const {
   ProgramList list;
-  std::set<std::pair<std::string_view, uint32_t>> listed_processes;
+  std::set<std::tuple<std::string_view, uint32_t, std::string_view, FeatureLevel>> listed_processes;
   for (const auto& [id, endpoint] : endpoints_) {
     const ProgramInfo& program = endpoint->remote_end.program;
-    if (request.Matches(program) && listed_processes.emplace(program.host_name, program.process_id).second)
+    if (request.Matches(program) &&
+        listed_processes
+            .emplace(program.host_name, program.process_id, program.release, program.max_feature_level)
+            .second)
       list.programs.push_back(program);
   }
   return list;

@@ -101,6 +101,8 @@ Result<> File::SyncData() const { return CheckStatus("sync", fdatasync(descripto
 
 Result<> File::Sync() const { return CheckStatus("sync", fsync(descriptor_)); }
 
+Result<> File::SyncFileSystem() const { return CheckStatus("sync the file system of", syncfs(descriptor_)); }
+
 Result<> File::Lock() const { return CheckStatus("lock", flock(descriptor_, LOCK_EX | LOCK_NB)); }
 
 Result<FileIdentity> File::GetIdentity() const {

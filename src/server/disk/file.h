@@ -46,6 +46,7 @@ class File {
   Result<std::shared_ptr<char>> Map(size_t size) const;
   Result<> SyncData() const;
   Result<> Sync() const;
+  Result<> SyncFileSystem() const;
   // Fails with EWOULDBLOCK if another open file description holds the lock.
   Result<> Lock() const;
   Result<uint64_t> GetSize() const;

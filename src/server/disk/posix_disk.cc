@@ -42,7 +42,7 @@ bool IsMountPointOfDisk(const std::filesystem::path& directory) {
 Result<> CheckDiskIsMounted(const std::filesystem::path& directory) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::weakly_canonical(directory, error);
-  if (error || !path == path.root_path() || !IsMountPointOfDisk(path)) return {};
+  if (error || path == path.root_path() || !IsMountPointOfDisk(path)) return {};
   // A service manager may bind the directory onto itself, so it is a mount point even without its disk.
   struct stat status{};
   struct stat parent_status{};

@@ -269,7 +269,7 @@ void Identity::SetExternalWitness(std::optional<Member> witness) {
 
 void Identity::StartVoting() {
   if (is_stopped_) return;
-  if (std::exchange(metadata_.is_newly_formatted, false)) Save();
+  metadata_.is_newly_formatted = false;  // The first promise or announcement stores this.
   if (std::ranges::any_of(std::exchange(metadata_.unchecked_predecessors, {}),
                           &std::optional<Member>::has_value))
     Save();

@@ -16,7 +16,13 @@ namespace mendfs {
 namespace {
 
 // By host name and process id.
-using ProcessMap = std::map<std::pair<std::string, uint32_t>, ProgramInfo>;
+// The first processes of two containers can have one host name and process id.
+using ProcessKey = std::tuple<std::string, uint32_t, std::string, FeatureLevel>;
+using ProcessMap = std::map<ProcessKey, ProgramInfo>;
+
+ProcessKey MakeProcessKey(const ProgramInfo& program) {
+  return {program.host_name, program.process_id, program.release, program.max_feature_level};
+}
 
 Task<> CollectOlderPrograms(Session& session, const ServerReport& server, UpgradeStatus& status,
                             ProcessMap& processes) {
@@ -26,8 +32,7 @@ Task<> CollectOlderPrograms(Session& session, const ServerReport& server, Upgrad
     status.unknown_servers.push_back({server.address, tl::unexpected(list.error()), server.server_index});
     co_return;
   }
-  for (const ProgramInfo& program : list->programs)
-    processes.try_emplace({program.host_name, program.process_id}, program);
+  for (const ProgramInfo& program : list->programs) processes.try_emplace(MakeProcessKey(program), program);
 }
 
 bool IsVotingServer(const ServerReport& server) {
@@ -132,9 +137,9 @@ Task<UpgradeStatus> FetchUpgradeStatus(Session& session) {
     if (IsVotingServer(server)) calls.Spawn(CollectOlderPrograms(session, server, status, processes));
   }
   co_await calls.WaitForAll();
-  processes.erase({own_program.host_name, own_program.process_id});
+  processes.erase(MakeProcessKey(own_program));
   for (const ServerReport& server : status.older_servers)
-    processes.erase({server.status->program.host_name, server.status->program.process_id});
+    processes.erase(MakeProcessKey(server.status->program));
   for (auto& [key, program] : processes) status.older_clients.push_back(std::move(program));
   std::ranges::sort(status.unknown_servers, {}, &ServerReport::server_index);
   co_return status;

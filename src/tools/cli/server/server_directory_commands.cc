@@ -1,4 +1,5 @@
 // mendfs server adopt, mendfs server recover.
+#include <fcntl.h>
 #include <fmt/chrono.h>
 
 #include <span>
@@ -57,6 +58,11 @@ Result<> UseStore(const SelectedServer& server, StoreAccess access,
   // Opening the store already adopts it, or discards its corrupt tail.
   RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerLabels(*disk, server.node_options)));
   RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerOfUnusableStore(*disk, server.node_options)));
+  // The store takes its files for durable, and a copy may be only in the page cache.
+  if (options.adopts_copy) {
+    ASSIGN_OR_RETURN(const File volume, File::Open(server.directory / kVolumeName, O_RDONLY | O_DIRECTORY));
+    RETURN_IF_ERROR(volume.SyncFileSystem());
+  }
   // A read-only index restores the same blocks in memory. `disk` holds the lock of the directory.
   if (access == StoreAccess::kReadWrite) RestoreTableBlocks(server.directory / kVolumeName / kIndexName);
   ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(loop, *disk, options,
