@@ -48,8 +48,9 @@ Task<Result<size_t>> RequestClaim(Session& session, const HealSummary& summary, 
     };
     if (!spare_index && std::ranges::any_of(GetPeerServerIndexes(request.member_index), is_too_small)) {
       refusals += fmt::format(
-          "; the disk of server {0} is too small or would be nearly full, and only --spare {0} accepts that",
-          spare.server_index);
+          "; the data of set {1} needs a larger disk than that of server {0}, and only --spare {0} accepts a "
+          "tight fit",
+          spare.server_index, request.member_index / kReplicaCount);
       continue;
     }
     ServerConnection connection(session.cluster, spare.server_index, spare.address);
