@@ -1,4 +1,5 @@
 // mendfs server adopt, mendfs server recover.
+#include <fcntl.h>
 #include <fmt/chrono.h>
 
 #include <span>
@@ -57,6 +58,11 @@ Result<> UseStore(const SelectedServer& server, StoreAccess access,
   // Opening the store already adopts it, or discards its corrupt tail.
   RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerLabels(*disk, server.node_options)));
   RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerOfUnusableStore(*disk, server.node_options)));
+  // The store takes its files for durable, and a copy may be only in the page cache.
+  if (options.adopts_copy) {
+    ASSIGN_OR_RETURN(const File volume, File::Open(server.directory / kVolumeName, O_RDONLY | O_DIRECTORY));
+    RETURN_IF_ERROR(volume.SyncFileSystem());
+  }
   // A read-only index restores the same blocks in memory. `disk` holds the lock of the directory.
   if (access == StoreAccess::kReadWrite) RestoreTableBlocks(server.directory / kVolumeName / kIndexName);
   ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(loop, *disk, options,
@@ -78,9 +84,11 @@ Result<> SalvageDirectory(const SelectedServer& server) {
   return loop.RunUntilComplete(SalvageStore(disk, options));
 }
 
-Result<> AdoptDirectory(const ServerSelection& selection) {
+Result<> AdoptDirectory(const RecoverArguments& arguments) {
+  const ServerSelection& selection = arguments.selection;
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(selection));
   server.config.store.adopts_copy = true;
+  server.config.store.adopts_only_sealed_log = !arguments.accepts_data_loss;
   RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
   const auto adopt_store = [&] {
     return UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
@@ -93,7 +101,8 @@ Result<> AdoptDirectory(const ServerSelection& selection) {
   RETURN_IF_ERROR(result);
   fmt::print(
       "Adopted {} as server {}. Once all members of its set vote, run `mendfs repair`; until then, deleted "
-      "files keep their space.\n",
+      "files keep their space.\nIf the server has run since this copy was made, later writes that no other "
+      "running member has are missing.\n",
       server.directory.string(), selection.server_index);
   return {};
 }
@@ -301,14 +310,12 @@ CLI::App& AddRecoverOptions(
 }  // namespace
 
 void AddDirectorySubcommands(CLI::App& server) {
-  const auto selection = std::make_shared<ServerSelection>();
   CLI::App& adopt = *server.add_subcommand("adopt", "Declare a moved or copied directory the original");
   adopt.footer(
       "Only for a directory that was copied after its server stopped for the last time. Adopting an older\n"
       "copy can lose acknowledged writes; start a server on it without this command and it is rebuilt.\n"
       "The addresses in the configuration replace those that `server replace` stored in the directory.");
-  AddServerSelectionOptions(adopt, *selection);
-  SetAction(adopt, [selection] { return AdoptDirectory(*selection); });
+  AddRecoverOptions(adopt, "Vote beside a silent peer even if the server was not shut down", AdoptDirectory);
 
   const auto arguments = std::make_shared<RecoverArguments>();
   CLI::App& recover =
