@@ -3,10 +3,12 @@
 import fcntl
 import mmap
 import os
+from contextlib import suppress
 
 import pytest
 
 from kernel_support import start_steps
+from known_issues import check_promise, expect_failure
 from lock_support import evict_lock
 from posix_support import requires_shared_mappings
 from test_kernel_read_fences import (assert_next_step_raises_sigbus, disable_crash_reports, map_path,
@@ -59,3 +61,20 @@ def test_later_process_maps_the_changed_file_of_an_evicted_one(cluster, writer_i
             assert run_reader_step() == b"new"
             assert_next_step_raises_sigbus(run_holder_step, process_id)
             assert run_reader_step() == b"new"
+
+
+@expect_failure("the kernel cannot move a mapping to another inode")
+def test_earlier_process_maps_the_changed_file_of_an_evicted_one(cluster):
+    path, other_path = (mount / "texture" for mount in cluster.mounts)
+    other_path.write_bytes(b"old")
+    with start_steps(map_under_shared_lock(path)) as run_holder_step:
+        with start_steps(map_repeatedly(path)) as run_reader_step:
+            run_holder_step()
+            assert run_reader_step() == b"old"
+            evict_lock(cluster.get_process_id("mount", 0), other_path)
+            overwrite_file(other_path, b"new")
+            content = None
+            with suppress(EOFError):
+                content = run_reader_step()
+    check_promise(content is not None, "the process without a lock has been killed")
+    assert content == b"new"
