@@ -139,12 +139,15 @@ class ByteBalance {
     if (must_move || bytes <= -excesses_[receiver]) Move(slot, receiver);
   }
 
-  // Moves the slot if that brings two sets closer to their shares, and one of them is not close enough.
+  // Moves the slot if that brings two sets closer to their shares, and one of them is not close enough. The
+  // receiver must end less full than the donor is, so that no plan overfills a small set.
   void MoveIfCloser(Slot slot) {
     const size_t donor = sets_[slot];
     if (excesses_[donor] <= 0) return;
     const size_t receiver = FindEmptiestSet();
-    if (static_cast<double>(slot_bytes_[slot]) + 1 < excesses_[donor] - excesses_[receiver] &&
+    const auto bytes = static_cast<double>(slot_bytes_[slot]);
+    if (bytes + 1 < excesses_[donor] - excesses_[receiver] &&
+        (excesses_[receiver] + bytes) * shares_[donor] < excesses_[donor] * shares_[receiver] &&
         !(IsWithinTolerance(donor) && IsWithinTolerance(receiver)))
       Move(slot, receiver);
   }

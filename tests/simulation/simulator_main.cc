@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "simulation/lock_workload.h"
+#include "simulation/recovery_run.h"
 #include "simulation/run.h"
 
 namespace mendfs {
@@ -121,6 +122,7 @@ struct SearchOptions {
   uint64_t max_failure_count = 10;
   bool prints_counts = false;
   bool runs_locks = false;
+  bool runs_recoveries = false;
   std::string seed_file_path;
   RunOptions run;
 };
@@ -193,6 +195,7 @@ class SeedSearch {
         run_options.fault_level = static_cast<FaultLevel>(index % kFaultLevelsByName.size());
       }
       const auto run_seed = [this](uint64_t seed, const RunOptions& options) {
+        if (options_.runs_recoveries) return RunRecoverySeed(seed, options);
         return options_.runs_locks ? RunLockSeed(seed, options) : RunSeed(seed, options);
       };
       RunReport report = run_seed(running_seed, run_options);
@@ -242,6 +245,8 @@ int main(int argument_count, char** arguments) {
       ->excludes(count);
   app.add_flag("--counts", options.prints_counts, "Print how often each branch, fault and outcome occurred");
   app.add_flag("--locks", options.runs_locks, "Run the file lock workload");
+  app.add_flag("--recoveries", options.runs_recoveries,
+               "Restore and recover sets while slots move, and repair them");
   app.add_flag("--upgrade", options.run.finalizes_upgrade, "Finalize an upgrade during each run");
   app.add_flag("--project", options.run.uses_project, "Make the root a project with a trash during each run");
   app.add_flag("--moves", options.run.moves_slots, "Add and drain sets, and move the slots that are in use");

@@ -72,8 +72,11 @@ Result<> UpdateTargets(const ClusterMap& map, ClusterMeasurement measurement, La
   // A new plan would cancel the moves in progress.
   if (IsPlanBalanced(targets, weights, measurement.slot_bytes)) return {};
   std::vector<uint16_t> planned = PlanTargetSets(measurement.owners, weights, measurement.slot_bytes);
-  // A set without slots can always go, such as one that was added with a wrong address.
-  if (drained_index && std::ranges::count(measurement.owners, *drained_index) > 0)
+  // A set without slots, such as one with a wrong address, can always go, unless another drain needs it.
+  const auto is_draining = [&](size_t set_index) {
+    return layout.GetSetState(set_index) == SetState::kDraining;
+  };
+  if (drained_index && std::ranges::any_of(measurement.owners, is_draining))
     RETURN_IF_ERROR(CheckDrainFits(measurement, planned));
   if (planned != targets) layout.target_sets = std::move(planned);
   return {};

@@ -45,7 +45,11 @@ Task<Result<>> MeasureSet(ReplicaSet& set, ClusterMeasurement& measurement) {
     measurement.capacities[set_index] = co_await MeasureUnusedSet(set);
     co_return {};
   }
-  CO_ASSIGN_OR_RETURN(const SetCapacity capacity, co_await GetSetCapacity(set));
+  const uint64_t slot_count = std::ranges::count(measurement.owners, set_index);
+  const Result<SetCapacity> result = co_await GetSetCapacity(set);
+  // A plan that drains such a set does not need its capacity.
+  if (!result && slot_count == 0) co_return {};
+  CO_ASSIGN_OR_RETURN(const SetCapacity capacity, result);
   measurement.capacities[set_index] = capacity;
   if (capacity.blob_count == 0) co_return {};
   for (const size_t replica_index : set.OrderVoters()) {
@@ -53,7 +57,6 @@ Task<Result<>> MeasureSet(ReplicaSet& set, ClusterMeasurement& measurement) {
         co_await SumBlobBytes(set, replica_index, measurement))
       co_return {};
   }
-  const uint64_t slot_count = std::ranges::count(measurement.owners, set_index);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (measurement.owners[slot] == set_index)
       measurement.slot_bytes[slot] = capacity.data_bytes / slot_count;

@@ -81,6 +81,14 @@ Task<> LayoutGossip::LeaveRemovedSet() {
   const ClusterMap& map = cluster_.map;
   while (map.GetLayout().GetSetState(identity.GetSetIndex()) != SetState::kRemoved)
     co_await cluster_.map_changed.Wait();
+  if (MayHoldRestoredSlots(context_.replica.store, identity.GetMetadata())) {
+    spdlog::error(
+        "the layout has removed set {}, but this store has been adopted and still holds slots, so it is "
+        "kept; "
+        "if the other sets have returned to backups too, see docs/disaster-recovery.md",
+        identity.GetSetIndex());
+    co_return;
+  }
   if (map.IsServerRemoved(identity.GetMetadata().server_index)) {
     spdlog::info("set {} has been removed, so this server may be stopped and erased", identity.GetSetIndex());
     co_return;

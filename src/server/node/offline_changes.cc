@@ -67,6 +67,9 @@ Result<> AdoptReplica(Scheduler& scheduler, Store& store, const NodeOptions& opt
                                   /*min_epoch=*/0, metadata.announced_position});
   }
   SaveMetadata(store, metadata);
+  store.InsertOrReplace(Table::kMetadata, kAdoptedSetCountKey,
+                        EncodeBigEndian(options.cluster_map.GetSetCount()),
+                        store.Get(Table::kMetadata, kAdoptedSetCountKey).has_value());
   AbandonedAddresses(store).EraseConfiguredAddresses(options.cluster_map);
   // The copy may be a backup. A learner and a lost key take their counters from the peers.
   if (metadata.IsMember() && !metadata.is_learner && !HasLostRanges(store))

@@ -32,6 +32,14 @@ SlotGate LoadSlotGate(Store& store, const ReplicaMetadata& metadata, Slot slot) 
              : SlotGate::MakeInitial(slot, metadata.member_index / kReplicaCount, metadata.set_count);
 }
 
+bool MayHoldRestoredSlots(Store& store, const ReplicaMetadata& metadata) {
+  for (Slot slot = 0; slot < kSlotCount && !metadata.adoptions.empty(); ++slot) {
+    if (const SlotGate gate = LoadSlotGate(store, metadata, slot); !gate.IsForeign() || gate.needs_release)
+      return true;
+  }
+  return false;
+}
+
 SlotGates::SlotGates(Scheduler& scheduler, Store& store, Identity& identity, const LostKeys& lost_keys)
     : scheduler_(scheduler), store_(store), identity_(identity), lost_keys_(lost_keys) {
   const GateRanges ranges(store_.GetCounter(kGateRangesCounter));

@@ -22,8 +22,15 @@ struct StoredGate {
   TimePoint collection_start_time = TimePoint::min();
 };
 
+// In Table::kMetadata: the number of sets in the configuration of the store's latest adoption, in big endian.
+inline constexpr std::string_view kAdoptedSetCountKey = "replica adopted set count";
+
 // For an offline command.
 SlotGate LoadSlotGate(Store& store, const ReplicaMetadata& metadata, Slot slot);
+
+// Whether a layout that has removed the store's set is no proof that other sets have its files: the store may
+// be a backup from before the drain, to which the whole cluster has returned.
+bool MayHoldRestoredSlots(Store& store, const ReplicaMetadata& metadata);
 
 class SlotGates {
  public:

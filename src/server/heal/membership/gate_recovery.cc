@@ -20,6 +20,8 @@ namespace mendfs {
 namespace {
 
 constexpr size_t kMaxConcurrentGateChecks = 128;
+// In Table::kMetadata. The store has not been rolled back since its gates agreed with the other sets.
+constexpr std::string_view kVerifiedGatesKey = "replica verified gates";
 constexpr std::string_view kAwaitsRepairReason = "this set awaits `repair`";
 
 // The values ascend with the share of a slot's files that a set has.
@@ -40,6 +42,11 @@ std::tuple<CopyExtent, MoveId, MoveId> RankCopy(const SlotGate& gate, bool is_ex
   return {extent, is_expected_owner ? 1 : 0, gate.move_id};
 }
 
+size_t LoadAdoptedSetCount(Store& store) {
+  const std::optional<std::string> row = store.Get(Table::kMetadata, kAdoptedSetCountKey);
+  return row ? DecodeBigEndian(*row) : 0;
+}
+
 // Each step compares a chosen gate with locations that were known before it was read. A location is a fact
 // about the past, so a gate that contradicts one has been rolled back, also while other moves are running.
 class GateRecovery {
@@ -51,6 +58,10 @@ class GateRecovery {
       if (set_index != own_index_ && !cluster_.map.IsSetRemoved(set_index))
         CO_RETURN_IF_ERROR(co_await FetchSlotMap(set_index));
     }
+    if (const size_t set_count = LoadAdoptedSetCount(context_.replica.store);
+        cluster_.GetSetCount() < set_count)
+      co_return MakeError(EAGAIN, "its configuration lacks some of the {} sets with which it was adopted",
+                          set_count);
     if (cluster_.LacksSets()) co_return MakeError(EAGAIN, "a slot is on a set that the layout lacks");
     std::vector<SlotLocation> locations;
     TaskGroup checks(context_.scheduler);
@@ -354,11 +365,34 @@ class GateRecovery {
 bool HasGrown(HealContext& context) {
   const ClusterClient& cluster = context.GetCluster();
   return cluster.map.layout_version > 0 || cluster.GetSetCount() > cluster.map.GetInitialSetCount() ||
+         cluster.GetSetCount() < LoadAdoptedSetCount(context.replica.store) ||
          cluster.GetSlotMap().GetVersion() > 0 || !context.replica.gates.GetStored().empty();
+}
+
+// Changes with each adoption or recovery of the store.
+std::string EncodeRollbackIds(const ReplicaMetadata& metadata) {
+  return fmt::format("{} {} {}", metadata.member_id.value_or(0), metadata.own_adoption_id,
+                     metadata.recovery_member_id.value_or(0));
+}
+
+// Spares a restart the wait for all other sets, which may be down.
+void SetVerified(Replica& replica, bool is_verified) {
+  const std::optional<std::string> stored = replica.store.Get(Table::kMetadata, kVerifiedGatesKey);
+  const std::string ids = EncodeRollbackIds(replica.identity.GetMetadata());
+  if (!is_verified && stored) replica.store.Erase(Table::kMetadata, kVerifiedGatesKey);
+  if (is_verified && stored != ids)
+    replica.store.InsertOrReplace(Table::kMetadata, kVerifiedGatesKey, ids, stored.has_value());
+}
+
+bool IsVerified(Replica& replica) {
+  const ReplicaMetadata& metadata = replica.identity.GetMetadata();
+  return !metadata.needs_repair_mark && !metadata.late_rollback_server_index &&
+         replica.store.Get(Table::kMetadata, kVerifiedGatesKey) == EncodeRollbackIds(metadata);
 }
 
 Task<> VerifyGates(HealContext& context, std::string_view reason) {
   Replica& replica = context.replica;
+  SetVerified(replica, false);
   replica.gates.SetUnverified(true);
   spdlog::info("{}, so this server serves no slot until it has asked all other sets", reason);
   for (std::string logged_cause;;) {
@@ -369,6 +403,7 @@ Task<> VerifyGates(HealContext& context, std::string_view reason) {
     co_await context.scheduler.Sleep(replica.timing.digest_interval);
   }
   replica.gates.SetUnverified(false);
+  SetVerified(replica, true);
   spdlog::info("the gates of this set agree with the other sets");
 }
 
@@ -379,13 +414,15 @@ Task<> RecoverGates(HealContext& context) {
   const auto awaits_repair = [&] { return metadata.needs_repair_mark || AwaitsRepair(metadata.membership); };
   if (!IsEnabled(SafetyRule::kRecoveredSetChecksGates)) co_return;
   size_t known_set_count = context.GetCluster().GetSetCount();
+  const bool is_verified = !awaits_repair() || IsVerified(context.replica);
+  const bool has_grown = HasGrown(context);
+  if (has_grown || context.GetCluster().GetSetCount() > 1) SetVerified(context.replica, is_verified);
   // An adopted backup and its configuration may precede the first layout, which the other sets have.
-  if (awaits_repair() && !HasGrown(context) && !metadata.adoptions.empty() &&
-      context.GetCluster().GetSetCount() > 1)
+  if (!is_verified && !has_grown && !metadata.adoptions.empty() && context.GetCluster().GetSetCount() > 1)
     co_await VerifyGates(context, kAwaitsRepairReason);
   // If they have all been restored too, only an added set can reveal it.
   while (awaits_repair() && !HasGrown(context)) co_await context.GetCluster().map_changed.Wait();
-  if (awaits_repair()) co_await VerifyGates(context, kAwaitsRepairReason);
+  if (awaits_repair() && !(is_verified && has_grown)) co_await VerifyGates(context, kAwaitsRepairReason);
   // That can happen after `repair`. Only an adoption can return a store to a time before the first layout.
   while (!metadata.adoptions.empty()) {
     co_await GateRecovery(context).WaitForRolledBackGate(known_set_count);

@@ -48,6 +48,11 @@ Result<> SetReadiness::GetLastResult(size_t destination_index) const {
   return destination->second.result;
 }
 
+std::optional<SpaceReport> SetReadiness::GetLastSpace(size_t set_index) const {
+  const auto set = sets_.find(set_index);
+  return set != sets_.end() ? set->second.space : std::nullopt;
+}
+
 Task<> SetReadiness::Refresh(size_t set_index) {
   SetHealth& health = sets_[set_index];
   if (context_.scheduler.GetTime() < health.expiry) co_return;
@@ -71,12 +76,15 @@ Task<> SetReadiness::PollSet(size_t set_index, SetHealth& health) {
   set.SearchMembersIfLost();
   health.result = {};
   health.is_full = false;
+  health.space.reset();
   for (size_t index = 0; index < kReplicaCount && health.result; ++index)
     health.result = CheckMember(statuses[index], set_index, index);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     const std::optional<ServerStatus>& status = statuses[index];
     if (!status) continue;
     health.is_full |= status->is_full;
+    if (!health.space || status->space.available_bytes < health.space->available_bytes)
+      health.space = status->space;
     const uint64_t healed_bytes = std::exchange(health.healed_bytes[index], status->counters.healed_bytes);
     if (health.result && IsRepairing(*status, healed_bytes, timing))
       health.result = MakeError(EAGAIN, "set {} is being repaired", set_index);

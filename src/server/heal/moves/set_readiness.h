@@ -17,11 +17,14 @@ class SetReadiness {
   Task<Result<>> CheckSets(size_t destination_index);
   // The same from the last results. A set that was never polled counts as ready.
   Result<> GetLastResult(size_t destination_index) const;
+  // Of the member with the least available bytes, from the last poll. Empty if no member has answered.
+  std::optional<SpaceReport> GetLastSpace(size_t set_index) const;
 
  private:
   struct SetHealth {
     Result<> result;
     bool is_full = false;
+    std::optional<SpaceReport> space;
     bool is_polling = false;
     TimePoint expiry = TimePoint::min();
     std::array<uint64_t, kReplicaCount> healed_bytes{};

@@ -48,13 +48,14 @@ Task<Result<>> SlotImage::ScanReplica(size_t replica_index) {
 }
 
 // The import of an entry brings its stamp. A stamp whose tombstone has been dropped was on every replica, and
-// travels without its name, which makes it count as chosen. See FindLatestStamp.
+// travels without its name, which makes it count as chosen. A copied one may be unchosen, and keeps its name.
+// See FindLatestStamp.
 void SlotImage::AddDroppedStamps(size_t replica_index, const ShardChanges& shard) {
   RecentChanges dropped{.unordered_time = shard.changes.unordered_time};
   for (const NameChange& change : shard.changes.changes) {
     const Key entry_key = GetEntryPrefix(shard.key) + change.name;
-    if (change.name.empty() || (!change.is_copied && !GetRecord(entry_key, ReplicaMask().set(replica_index))))
-      dropped.Add({change.clock, change.time});
+    if (!change.name.empty() && GetRecord(entry_key, ReplicaMask().set(replica_index))) continue;
+    dropped.Add(change.is_copied && !change.name.empty() ? change : NameChange{change.clock, change.time});
   }
   if (dropped != RecentChanges()) dropped_stamps_[shard.key].Merge(dropped);
 }

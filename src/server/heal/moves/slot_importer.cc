@@ -102,10 +102,22 @@ Task<Result<>> SlotImporter::ImportKey(ImportItem item, Clock horizon, ImportPri
   // After a failure, the next import has no base and carries all blobs.
   CO_RETURN_IF_ERROR(co_await AddFileBlobs(transfer, std::exchange(import.record, nullptr)));
   CO_RETURN_IF_ERROR(co_await Flush(transfer));
+  CountReplacedBytes(transfer);
   import.record = item.record;
   import.is_complete = import.missing_ids.empty();
   if (!import.is_complete) totals.incomplete_keys.push_back(item.key);
   co_return {};
+}
+
+// The blobs of a file's first import may exceed its allocated bytes, and are all in use.
+void SlotImporter::CountReplacedBytes(const Transfer& transfer) {
+  const Inode* inode = transfer.value.FindInode();
+  const uint64_t file_bytes = inode != nullptr ? inode->GetAllocatedBytes() : 0;
+  const uint64_t previous_bytes = std::exchange(transfer.import.file_bytes, file_bytes);
+  live_bytes_ += file_bytes - previous_bytes;
+  if (const uint64_t stored_bytes = previous_bytes + transfer.sent_blob_bytes;
+      previous_bytes > 0 && stored_bytes > file_bytes)
+    replaced_bytes_ += stored_bytes - file_bytes;
 }
 
 // Only the blobs of the last import count as present, because a replica may free those of earlier ones as
@@ -220,6 +232,7 @@ void SlotImporter::RecordChosenImport(Transfer& transfer, const Record& record) 
   transfer.import.version = record.version;
   const uint64_t byte_count = record.value.size() + SumBlobBytes(transfer.value.new_blobs);
   transfer.totals.byte_count += byte_count;
+  transfer.sent_blob_bytes += byte_count - record.value.size();
   if (set_index_ != move_.source_index) context_.counters.moved_bytes += byte_count;
 }
 

@@ -43,6 +43,10 @@ class SlotImporter {
   std::vector<Key> InvalidateTombstones();
   // `horizon` is at or above the history of each key without a record. REQUIRES: `items` are sorted.
   Task<Result<ImportTotals>> Import(std::vector<ImportItem> items, Clock horizon, ImportPriority priority);
+  // An estimate of the imported bytes that later imports have replaced. The set frees none during the move.
+  uint64_t GetReplacedBytes() const { return replaced_bytes_; }
+  // The allocated bytes of the files as they were last imported.
+  uint64_t GetLiveBytes() const { return live_bytes_; }
   // Stores what is not in the slot's registers on two replicas.
   Task<Result<>> ImportState(std::vector<ShardChanges> shards, std::vector<AnnouncedUnlink> unlinks);
 
@@ -50,6 +54,7 @@ class SlotImporter {
   struct KeyImport {
     bool is_complete = true;  // The set holds `record`, and nothing else that a reader could get.
     RecordPointer record;
+    uint64_t file_bytes = 0;       // Its share of live_bytes_.
     std::set<BlobId> missing_ids;  // See BlobDifference.
     // The chosen version at the set. Empty if a replica may hold one that this importer has not written.
     std::optional<Version> version = Version();
@@ -64,6 +69,7 @@ class SlotImporter {
     Value value;
     std::vector<BlobId> pending_ids;  // For the next accept.
     size_t pending_bytes = 0;
+    uint64_t sent_blob_bytes = 0;
   };
 
   bool HasContent(const Key& key) const;
@@ -76,6 +82,7 @@ class SlotImporter {
   Task<Result<>> Flush(Transfer& transfer);
   // With a new ballot. The outcome is unknown until RecordChosenImport.
   ForwardImportRequest MakeImport(Transfer& transfer);
+  void CountReplacedBytes(const Transfer& transfer);
   void RecordChosenImport(Transfer& transfer, const Record& record);
   // Fails with EAGAIN if a higher ballot may succeed.
   Task<Result<>> SendAccept(Transfer& transfer);
@@ -85,6 +92,8 @@ class SlotImporter {
   size_t set_index_;
   ImportThrottle throttle_;
   std::map<Key, KeyImport> imports_;
+  uint64_t live_bytes_ = 0;
+  uint64_t replaced_bytes_ = 0;
 };
 
 }  // namespace mendfs

@@ -23,6 +23,11 @@ constexpr int kMaxShortSealCount = 3;
 // The seal, the delta and the commit each wait for a disk.
 constexpr int kSyncsPerSealTimeout = 5;
 constexpr int kMaxBackoffShift = 9;
+// The replaced bytes that an import may have at least, and beside a destination that is nearly full.
+constexpr uint64_t kMinReplacedBytesLimit = uint64_t{64} << 20U;
+constexpr uint64_t kScarceReplacedBytesLimit = uint64_t{4} << 20U;
+// A set purges its trash below 10%.
+constexpr uint64_t kScarceAvailablePercent = 20;
 
 bool IsWithinDeltaLimit(const ImportTotals& totals, size_t factor = 1) {
   return totals.key_count <= factor * kMaxDeltaKeyCount && totals.byte_count <= factor * kMaxDeltaBytes;
@@ -103,6 +108,7 @@ Task<std::vector<ImportItem>> SlotMove::ListChanges(ReplicaMask replicas) {
 Task<Result<ImportTotals>> SlotMove::CopyChanges(ImportPriority priority) {
   CO_ASSIGN_OR_RETURN(const SourceState source, co_await image_.Refresh());
   std::vector<ImportItem> items = co_await ListChanges(source.replicas);
+  if (importer_.GetLiveBytes() == 0) CO_RETURN_IF_ERROR(co_await CheckSlotFits(items));
   if (items.size() > kUrgentRoundFactor * kMaxDeltaKeyCount) priority = ImportPriority::kBulk;
   TaskScope tracker_polls;
   tracker_polls.Spawn(image_.KeepTrackersAlive());
@@ -113,6 +119,33 @@ Task<Result<ImportTotals>> SlotMove::CopyChanges(ImportPriority priority) {
     CO_RETURN_IF_ERROR(co_await importer_.ImportState(std::move(shards), {}));
   co_await RepairIncompleteKeys(totals.incomplete_keys);
   co_return totals;
+}
+
+Task<Result<>> SlotMove::CheckSlotFits(const std::vector<ImportItem>& items) {
+  uint64_t byte_count = 0;
+  for (const auto& [key, record] : items) {
+    if (!record || GetKind(key) != KeyKind::kInode) continue;
+    co_await context_.scheduler.YieldIfStepOver();
+    if (const Result<Value> value = DecodeValue(key, record->value); value && value->FindInode() != nullptr)
+      byte_count += value->FindInode()->GetAllocatedBytes();
+  }
+  const std::optional<SpaceReport> space = context_.readiness.GetLastSpace(move_.destination_index);
+  if (!space || byte_count <= space->available_bytes) co_return {};
+  CountBranch("slot exceeds the space of its destination");
+  co_return MakeError(ENOSPC, "the slot is larger than the available space of set {}",
+                      move_.destination_index);
+}
+
+// The destination frees no blob of an import before the move ends.
+Result<> SlotMove::CheckReplacedBytes() const {
+  const std::optional<SpaceReport> space = context_.readiness.GetLastSpace(move_.destination_index);
+  const bool is_scarce =
+      space && space->available_bytes < space->usable_bytes / 100 * kScarceAvailablePercent;
+  const uint64_t limit =
+      is_scarce ? kScarceReplacedBytesLimit : std::max(kMinReplacedBytesLimit, importer_.GetLiveBytes());
+  if (importer_.GetReplacedBytes() <= limit) return {};
+  CountBranch("import exceeds its limit of replaced bytes");
+  return MakeError(ENOSPC, "clients overwrite the slot faster than it is copied");
 }
 
 // The only replica with an unchosen version may lack its blobs. A round of the source then supersedes it.
@@ -133,6 +166,7 @@ Task<Result<>> SlotMove::CopyUntilDeltaIsSmall() {
   uint64_t previous_bytes = UINT64_MAX;
   for (int unproductive_count = 0;;) {
     CO_RETURN_IF_ERROR(co_await WaitUntilAllowed());
+    CO_RETURN_IF_ERROR(CheckReplacedBytes());
     const ImportPriority priority = next_priority_;
     CO_ASSIGN_OR_RETURN(const ImportTotals totals, co_await CopyChanges(priority));
     const bool is_small = IsWithinDeltaLimit(totals, kUrgentRoundFactor);

@@ -25,7 +25,8 @@ class SlotMove {
   SlotMove(MoveContext& context, MoveIdentity move, MoveProgress& progress);
 
   // Returns once the destination serves the slot. An aborted seal is repeated. After an error the move may
-  // still have been committed, and otherwise the next attempt needs a new claim.
+  // still have been committed, and otherwise the next attempt needs a new claim. After ENOSPC, the caller
+  // must cancel the import.
   Task<Result<>> Run();
 
  private:
@@ -34,6 +35,9 @@ class SlotMove {
   Result<> CheckEpochs();
   Task<std::vector<ImportItem>> ListChanges(ReplicaMask replicas);
   Task<Result<ImportTotals>> CopyChanges(ImportPriority priority);
+  // Both fail with ENOSPC.
+  Task<Result<>> CheckSlotFits(const std::vector<ImportItem>& items);
+  Result<> CheckReplacedBytes() const;
   Task<> RepairIncompleteKeys(const std::vector<Key>& keys);
   // Returns once a round has been small enough for the pause of a seal.
   Task<Result<>> CopyUntilDeltaIsSmall();

@@ -64,7 +64,7 @@ void SlotMover::ClassifySlot(Slot slot) {
   };
   const bool must_move = state < GateState::kMoved && (!is_target || state != GateState::kOwned);
   set_membership(slots_to_move_, must_move);
-  set_membership(slots_to_cancel_, state == GateState::kImporting && !is_target);
+  set_membership(importing_slots_, state == GateState::kImporting);
   if (must_move) return;
   large_slots_.erase(slot);
   failures_.erase(slot);
@@ -91,20 +91,27 @@ Task<> SlotMover::FollowLayout() {
   }
 }
 
+// A full set cannot finish an import, and only the cancellation returns its space.
+bool SlotMover::MustCancelImport(Slot slot) {
+  return importing_slots_.contains(slot) && !context_.IsPaused() &&
+         (context_.GetTargetSet(slot) != context_.GetOwnSetIndex() ||
+          context_.heal.replica.store.GetSpaceLevel() != SpaceLevel::kAvailable);
+}
+
 // The source may have a newer layout than this replica, which learns of it within the delay.
 Task<> SlotMover::CancelImports() {
   const SlotGates& gates = context_.heal.replica.gates;
   while (true) {
-    while (slots_to_cancel_.empty()) co_await work_added_.Wait();
-    const std::vector<Slot> slots(slots_to_cancel_.begin(), slots_to_cancel_.end());
+    while (importing_slots_.empty()) co_await work_added_.Wait();
+    std::vector<Slot> slots;
+    std::ranges::copy_if(importing_slots_, std::back_inserter(slots),
+                         [this](Slot slot) { return MustCancelImport(slot); });
     co_await context_.scheduler.Sleep(context_.timing.survey_interval);
     TaskGroup cancellations(context_.scheduler);
     for (const Slot slot : slots) {
       co_await cancellations.WaitUntilBelow(kMaxConcurrentCancellations);
       const SlotGate gate = gates.Get(slot);
-      if (context_.IsPaused() || !slots_to_cancel_.contains(slot) ||
-          gate.other_set_index >= context_.GetCluster().GetSetCount())
-        continue;
+      if (!MustCancelImport(slot) || gate.other_set_index >= context_.GetCluster().GetSetCount()) continue;
       cancellations.Spawn(
           CancelImport(context_, {slot, gate.move_id, gate.other_set_index, context_.GetOwnSetIndex()}));
     }
@@ -201,12 +208,16 @@ Task<> SlotMover::RunMove(Slot slot, RunningMove& move) {
   const Result<MoveIdentity> identity = co_await ClaimSlot(context_, slot, move.destination_index);
   Result<> result = identity.map([](const MoveIdentity&) {});
   if (identity) result = co_await SlotMove(context_, *identity, move.progress).Run();
+  const bool needs_cancellation = identity && HasErrorCode(result, ENOSPC);
+  if (needs_cancellation) std::ignore = co_await CancelImport(context_, *identity);
   const bool is_moved = result || HasErrorCode(result, EALREADY);
   if (is_moved) ++context_.counters.moved_slot_count;
   // This replica may store the last gate a moment after the two others.
   if (slots_to_move_.contains(slot) && !HasErrorCode(result, ECANCELED)) {
     Failure& failure = failures_[slot];
     failure.reason = is_moved ? std::string() : FormatError(result.error());
+    // The destination frees the blobs of a cancelled import only until the next claim.
+    if (needs_cancellation) failure.count = kMaxRetryShift;
     failure.retry_time = context_.scheduler.GetTime() +
                          context_.timing.digest_interval * (1 << std::min(failure.count++, kMaxRetryShift));
     if (!is_moved) CountBranch("move restarted");

@@ -43,6 +43,7 @@ class SlotMover {
   // Classifies all slots if the layout has changed.
   void ApplyLayout();
   Task<> FollowLayout();
+  bool MustCancelImport(Slot slot);
   Task<> CancelImports();
   Task<> StartMoves();
   bool MayStartMove(Slot slot);
@@ -61,8 +62,8 @@ class SlotMover {
   GracePeriodExpiry grace_period_expiry_{context_};
   uint64_t layout_version_ = 0;
   std::set<Slot> slots_to_move_;
-  std::set<Slot> slots_to_cancel_;  // Importing, with another target set.
-  std::set<Slot> large_slots_;      // Of slots_to_move_.
+  std::set<Slot> importing_slots_;
+  std::set<Slot> large_slots_;  // Of slots_to_move_.
   std::map<Slot, RunningMove> running_moves_;
   std::map<Slot, Failure> failures_;
   TimePoint moving_time_;  // Up to which MoveStatus::moving_nanoseconds has been counted.

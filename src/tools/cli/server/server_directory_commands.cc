@@ -27,6 +27,11 @@
 namespace mendfs {
 namespace {
 
+struct AdoptArguments {
+  ServerSelection selection;
+  std::optional<size_t> set_count;
+};
+
 struct RecoverArguments {
   ServerSelection selection;
   bool accepts_data_loss = false;
@@ -35,12 +40,15 @@ struct RecoverArguments {
 
 enum class StoreAccess : uint8_t { kReadOnly, kReadWrite };
 
+Result<> CheckHoldsReplica(const SelectedServer& server) {
+  if (exists(server.directory / kVolumeName)) return {};
+  return MakeError(ENOENT, "{} holds no replica", server.directory.string());
+}
+
 // Opens the store of a stopped server, calls `use_store`, and waits until its changes are durable.
 Result<> UseStore(const SelectedServer& server, StoreAccess access,
                   const std::function<Result<>(Store&, Scheduler&)>& use_store) {
-  if (!exists(server.directory / kVolumeName))
-    return MakeError(ENOENT, "{} holds no replica", server.directory.string());
-
+  RETURN_IF_ERROR(CheckHoldsReplica(server));
   const PrivateUmask private_umask;
   CreateFilesAsOwner(server.directory);
   StoreOptions options = server.config.store;
@@ -78,10 +86,42 @@ Result<> SalvageDirectory(const SelectedServer& server) {
   return loop.RunUntilComplete(SalvageStore(disk, options));
 }
 
-Result<> AdoptDirectory(const ServerSelection& selection) {
+// A backup and its own configuration look like a cluster that has never grown since. Only a member that still
+// runs, or the operator, knows better.
+Result<> CheckSetCount(const AdoptArguments& arguments, const ClusterMap& map) {
+  const std::filesystem::path& path = arguments.selection.config_path;
+  if (arguments.set_count) {
+    if (*arguments.set_count == map.GetSetCount()) return {};
+    return MakeError(
+        EINVAL,
+        "--set-count is {}, but {} lists {} sets; use the file that the last `mendfs set add` has written",
+        *arguments.set_count, path.string(), map.GetSetCount());
+  }
+  ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(path));
+  const Result<HealSummary> summary = client->FetchSummary();
+  if (summary && std::ranges::any_of(summary->servers, &ServerBacklog::HasUsableStore)) return {};
+  return MakeError(
+      EINVAL,
+      "no member is running that could confirm that {} has all sets, and with an outdated file the restored "
+      "servers lose writes; add --set-count with the number of sets that the cluster has ever had, "
+      "including the removed ones and those added after the copy",
+      path.string());
+}
+
+Result<> AdoptDirectory(const AdoptArguments& arguments) {
+  const ServerSelection& selection = arguments.selection;
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(selection));
   server.config.store.adopts_copy = true;
   RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
+  if (server.config.cluster_map.IsServerRemoved(selection.server_index)) {
+    return MakeError(EINVAL,
+                     "server {} is removed in {}, so nothing would use its files; if all sets return to "
+                     "backups from before "
+                     "`mendfs set remove`, delete `removed = true` from its set and that set's servers",
+                     selection.server_index, selection.config_path.string());
+  }
+  RETURN_IF_ERROR(CheckHoldsReplica(server));
+  RETURN_IF_ERROR(CheckSetCount(arguments, server.config.cluster_map));
   const auto adopt_store = [&] {
     return UseStore(server, StoreAccess::kReadWrite, [&](Store& store, Scheduler& scheduler) {
       return AdoptReplica(scheduler, store, server.node_options);
@@ -301,14 +341,18 @@ CLI::App& AddRecoverOptions(
 }  // namespace
 
 void AddDirectorySubcommands(CLI::App& server) {
-  const auto selection = std::make_shared<ServerSelection>();
+  const auto adoption = std::make_shared<AdoptArguments>();
   CLI::App& adopt = *server.add_subcommand("adopt", "Declare a moved or copied directory the original");
   adopt.footer(
       "Only for a directory that was copied after its server stopped for the last time. Adopting an older\n"
       "copy can lose acknowledged writes; start a server on it without this command and it is rebuilt.\n"
       "The addresses in the configuration replace those that `server replace` stored in the directory.");
-  AddServerSelectionOptions(adopt, *selection);
-  SetAction(adopt, [selection] { return AdoptDirectory(*selection); });
+  adopt
+      .add_option("--set-count", adoption->set_count,
+                  "The number of sets that the cluster has ever had; required if no member is running")
+      ->type_name("N");
+  AddServerSelectionOptions(adopt, adoption->selection);
+  SetAction(adopt, [adoption] { return AdoptDirectory(*adoption); });
 
   const auto arguments = std::make_shared<RecoverArguments>();
   CLI::App& recover =

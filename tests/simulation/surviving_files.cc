@@ -1,0 +1,89 @@
+#include "simulation/surviving_files.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/codec.h"
+#include "server/heal/table_cursor.h"
+#include "server/replica/slot_gates.h"
+
+namespace mendfs {
+namespace {
+
+struct StoredSlot {
+  SlotGate gate;
+  bool is_undecided = false;
+  bool has_records = false;
+  std::set<FileId> file_ids;
+};
+using StoredSlots = std::map<Slot, StoredSlot>;
+
+// Opens a copy, because opening a store changes it.
+Task<StoredSlots> ReadStoredSlots(SimulatedServer& server, const std::set<Slot>& slots) {
+  constexpr size_t kRowsPerScan = 256;
+  SimulatedDisk disk(1);
+  disk.RestoreSnapshot(server.disk.TakeSnapshot(), SimulatedDisk::RestoreMode::kFileCopy);
+  disk.Attach(server.host);
+  const NodeOptions& options = server.GetOptions();
+  StoreOptions store_options = options.store;
+  store_options.adopts_copy = true;
+  const auto store = (co_await OpenStore(server.host, disk, store_options, {})).value();
+  const ReplicaMetadata metadata = LoadMetadata(*store, options.cluster_map, options.server_index).value();
+  StoredSlots stored_slots;
+  for (const Slot slot : slots) stored_slots[slot].gate = LoadSlotGate(*store, metadata, slot);
+  for (TableCursor cursor(*store, Table::kRecords, kRowsPerScan); !cursor.IsAtEnd();) {
+    for (const Row& row : co_await cursor.ReadBatch()) {
+      if (!slots.contains(GetSlot(row.key)) || GetKind(row.key) == KeyKind::kSlotGate) continue;
+      const auto value = DecodeTrusted<Value>(DecodeTrusted<Record>(row.value).value);
+      StoredSlot& stored = stored_slots[GetSlot(row.key)];
+      stored.has_records |= value.HasContent();
+      if (value.FindInode() != nullptr) stored.file_ids.insert(GetFileId(row.key));
+    }
+  }
+  co_return stored_slots;
+}
+
+void KeepCommonFiles(std::set<FileId>& file_ids, const std::set<FileId>& other_ids) {
+  std::erase_if(file_ids, [&](FileId file_id) { return !other_ids.contains(file_id); });
+}
+
+void MergeStoredSlot(StoredSlot& merged, const StoredSlot& other) {
+  merged.is_undecided |= merged.gate.state != other.gate.state || merged.gate.move_id != other.gate.move_id;
+  merged.gate.erased_move_id = std::max(merged.gate.erased_move_id, other.gate.erased_move_id);
+  merged.has_records |= other.has_records;
+  KeepCommonFiles(merged.file_ids, other.file_ids);
+}
+
+std::set<FileId> SelectSurvivingFiles(std::vector<StoredSlot> copies) {
+  if (std::ranges::any_of(copies, &StoredSlot::is_undecided)) return {};
+  const StoredSlot& newest =
+      *std::ranges::max_element(copies, {}, [](const StoredSlot& copy) { return copy.gate.arrival_move_id; });
+  if (!newest.gate.IsForeign()) return newest.file_ids;
+  std::erase_if(copies, [](const StoredSlot& copy) {
+    return copy.gate.IsForeign() && (!copy.has_records || copy.gate.erased_move_id == copy.gate.move_id);
+  });
+  if (copies.empty()) return {};
+  std::set<FileId> file_ids = copies.front().file_ids;
+  for (const StoredSlot& copy : copies) KeepCommonFiles(file_ids, copy.file_ids);
+  return file_ids;
+}
+
+}  // namespace
+
+Task<std::set<FileId>> ListSurvivingFiles(std::vector<std::vector<SimulatedServer*>> sets,
+                                          std::set<Slot> slots) {
+  std::map<Slot, std::vector<StoredSlot>> copies;
+  for (const std::vector<SimulatedServer*>& members : sets) {
+    StoredSlots merged;
+    for (SimulatedServer* server : members) {
+      for (const auto& [slot, stored] : co_await ReadStoredSlots(*server, slots))
+        MergeStoredSlot(merged.try_emplace(slot, stored).first->second, stored);
+    }
+    for (auto& [slot, stored] : merged) copies[slot].push_back(std::move(stored));
+  }
+  std::set<FileId> file_ids;
+  for (auto& [slot, slot_copies] : copies) file_ids.merge(SelectSurvivingFiles(std::move(slot_copies)));
+  co_return file_ids;
+}
+
+}  // namespace mendfs

@@ -1,0 +1,17 @@
+// Which files the stores of a stopped cluster still have after a rollback. No server may erase those.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "support/simulated_cluster.h"
+
+namespace mendfs {
+
+// `sets` has the stopped members of each set that have a store. A file survives if the newest owner of its
+// slot has it on all of them. Without such an owner, it survives if every set with records of the slot does,
+// apart from those that had begun to erase them. Slots with an undecided gate are omitted.
+Task<std::set<FileId>> ListSurvivingFiles(std::vector<std::vector<SimulatedServer*>> sets,
+                                          std::set<Slot> slots);
+
+}  // namespace mendfs
