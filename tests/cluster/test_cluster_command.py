@@ -83,7 +83,7 @@ def test_copied_cluster_starts_after_adoption(cluster, work_directory):
     cluster.stop()
     copy = Cluster(shutil.copytree(cluster.directory, work_directory / "copy"))
     for server_index in range(3):
-        run_mendfs("server", "adopt", "--config", copy.config, "--index", server_index)
+        run_mendfs("server", "adopt", "--config", copy.config, "--index", server_index, "--set-count", 1)
     with copy:
         assert find_damaged_frames(copy.mounts[0], names) == []
 

@@ -72,7 +72,8 @@ def test_refused_adopt_leaves_a_copy_unadopted(start_cluster, work_directory):
     cluster.stop()
     backup = shutil.copytree(cluster.get_server_directory(0), work_directory / "backup")
     superblock = (backup / "mendfs-store/superblock").read_bytes()
-    expect_failure(cluster, "server 0", "server", "adopt", "--index", 1, "--directory", backup)
+    expect_failure(cluster, "server 0", "server", "adopt", "--index", 1, "--directory", backup,
+                   "--set-count", 1)
     assert (backup / "mendfs-store/superblock").read_bytes() == superblock
 
 

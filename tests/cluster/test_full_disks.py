@@ -264,7 +264,7 @@ def test_adopted_disk_that_is_mounted_again_needs_no_third_server(start_on_disks
     frame.write_bytes(b"new")
     for index in (0, 1):
         cluster.terminate_server(index)
-    run_mendfs("server", "adopt", "--config", cluster.config, "--index", 0)
+    run_mendfs("server", "adopt", "--config", cluster.config, "--index", 0, "--set-count", cluster.set_count)
     run_command("umount", directory)
     run_command("mount", "-o", "loop", cluster.directory / "disk0.img", directory)
     cluster.control_server("start", 0, 2)

@@ -198,7 +198,7 @@ def test_cluster_of_the_last_release_grows(work_directory):
     host = "127.{}.{}.{}".format(*(1 + secrets.randbelow(254) for _ in range(3)))
     cluster.config.write_text(cluster.config.read_text().replace(cluster.get_server_address(0)[0], host))
     for server_index in range(10):
-        run_mendfs("server", "adopt", "--config", cluster.config, "--index", server_index)
+        run_mendfs("server", "adopt", "--config", cluster.config, "--index", server_index, "--set-count", 3)
     with cluster:
         wait_until(lambda: sum("mendfs repair" in note for note in get_status(cluster)["notes"]) == 3,
                    "each set awaits `repair`")

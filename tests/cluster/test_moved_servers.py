@@ -38,7 +38,7 @@ def test_adopt_makes_an_abandoned_address_usable_again(start_with_spares):
     cluster.stop()
     cluster.config.write_text(config_text)
     for index in range(4):
-        run_on_cluster(cluster, "server", "adopt", "--index", index)
+        run_on_cluster(cluster, "server", "adopt", "--index", index, "--set-count", 1)
     cluster.start()
     wait_until(lambda: get_status(cluster)["free_spare_count"] == 1, "the spare is free")
     replace = ["server", "replace", "--index", 1]

@@ -41,7 +41,7 @@ def restore(cluster, server_indexes, backup_directory):
         for index in server_indexes:
             shutil.rmtree(cluster.get_server_directory(index))
             run_command("cp", "-a", backup_directory / f"backup{index}", cluster.get_server_directory(index))
-            run_on_cluster(cluster, "server", "adopt", "--index", index)
+            run_on_cluster(cluster, "server", "adopt", "--index", index, "--set-count", cluster.set_count)
     cluster.wait_for_heal()
 
 
@@ -103,7 +103,7 @@ def test_commands_of_root_leave_the_files_to_their_owner(start_cluster):
     directory = cluster.get_server_directory(0)
     run_command("chown", "-R", f"{SERVER_USER_ID}:{SERVER_USER_ID}", directory)
     directory.parent.chmod(0o700)
-    for arguments in (["server", "adopt", "--index", 0], make_recover_command(0, 1, 2)):
+    for arguments in (["server", "adopt", "--index", 0, "--set-count", 1], make_recover_command(0, 1, 2)):
         run_on_cluster(cluster, *arguments)
         assert list_owners() == {(SERVER_USER_ID, SERVER_USER_ID)}, arguments
     expect_failure(cluster, "cannot format", "format", "server", "--index", 0)
@@ -116,7 +116,7 @@ def test_commands_of_root_leave_the_files_to_their_owner(start_cluster):
 def test_free_spare_can_be_adopted(start_with_spares):
     cluster = start_with_spares(1, 900, mount_count=0)
     cluster.stop()
-    assert "Adopted" in run_on_cluster(cluster, "server", "adopt", "--index", 3).stdout
+    assert "Adopted" in run_on_cluster(cluster, "server", "adopt", "--index", 3, "--set-count", 1).stdout
 
 
 def test_adopted_backup_hands_out_no_file_id_twice(start_cluster, work_directory):

@@ -130,7 +130,7 @@ def test_move_cluster_to_new_addresses_after_a_replacement(start_cluster, work_d
         config_text = config_text.replace(f"{host}:{port}", f"{host}:{22000 + index}")
     moved.config.write_text(config_text)
     for index in range(3):
-        run_on_cluster(moved, "server", "adopt", "--index", index)
+        run_on_cluster(moved, "server", "adopt", "--index", index, "--set-count", 1)
     with moved:
         assert find_damaged_frames(moved.mounts[0], names) == []
         with moved.kill_temporarily(0):

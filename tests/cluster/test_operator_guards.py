@@ -108,7 +108,7 @@ def test_recover_refuses_the_old_disk_of_a_moved_member(start_cluster, work_dire
     assert result.returncode == 1 and f"has moved to {address}" in result.stderr, result
     cluster.control_server("kill", 1)
     expect_failure(cluster, f"has moved to {address}", *recover)
-    run_on_cluster(cluster, "server", "adopt", *selection)
+    run_on_cluster(cluster, "server", "adopt", *selection, "--set-count", cluster.set_count)
     run_on_cluster(cluster, *recover)
 
 

@@ -73,7 +73,8 @@ def test_released_format_opens(work_directory, fixture_name):
     has_grown = "grown" in fixture_name
     set_count = cluster.set_count + has_grown
     for server_index in range(3 * set_count + has_spare):
-        run_mendfs("server", "adopt", "--config", cluster.config, "--index", server_index)
+        run_mendfs("server", "adopt", "--config", cluster.config, "--index", server_index,
+                   "--set-count", set_count)
     if has_grown:
         start_grown_servers(cluster, 3 * set_count)
     with cluster:

@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from known_issues import check_promise, expect_failure
 from local_cluster import parse_report, run_command, run_mendfs, wait_until
 from operator_support import get_status, run_on_cluster
 
@@ -13,7 +12,6 @@ REBALANCE_TIMEOUT_SECONDS = 280
 
 
 @pytest.mark.unrecoverable
-@expect_failure("neither the backup nor its configuration shows that the cluster has grown", is_race=True)
 def test_backup_from_before_the_growth_serves_no_moved_slot(start_cluster, work_directory):
     cluster = start_cluster(mount_count=0)
     for index in range(DIRECTORY_COUNT):
@@ -37,7 +35,11 @@ def test_backup_from_before_the_growth_serves_no_moved_slot(start_cluster, work_
     for index in range(3):
         shutil.rmtree(cluster.get_server_directory(index))
         (work_directory / "backup" / str(index)).rename(cluster.get_server_directory(index))
-        run_on_cluster(cluster, "server", "adopt", "--index", index)
+        adopt = ["server", "adopt", "--index", index]
+        for arguments, cause in (([], "add --set-count"), (["--set-count", 2], "lists 1 sets")):
+            result = run_mendfs(*adopt, *arguments, "--config", original_config, check=False)
+            assert result.returncode == 1 and cause in result.stderr, result
+        run_on_cluster(cluster, *adopt, "--set-count", 2)
 
     def read_from_restored_set():
         """Starts the servers with cluster.config. The client has the original configuration."""
@@ -50,4 +52,4 @@ def test_backup_from_before_the_growth_serves_no_moved_slot(start_cluster, work_
 
     assert read_from_restored_set() == ""
     shutil.copy(original_config, cluster.config)
-    check_promise(read_from_restored_set() != "old", "the restored set has served a slot that it has lost")
+    assert read_from_restored_set() == ""

@@ -16,7 +16,7 @@ NEVER_SECONDS = 100000
 def adopt_backup(cluster, server_index, backup_directory):
     shutil.rmtree(cluster.get_server_directory(server_index))
     (backup_directory / f"backup{server_index}").rename(cluster.get_server_directory(server_index))
-    run_on_cluster(cluster, "server", "adopt", "--index", server_index)
+    run_on_cluster(cluster, "server", "adopt", "--index", server_index, "--set-count", cluster.set_count)
 
 
 def list_members(cluster):

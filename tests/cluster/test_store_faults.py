@@ -450,7 +450,8 @@ def test_unreadable_index_identity_is_replaced(start_cluster):
     path = get_store_path(cluster, 0, "index/IDENTITY")
     old_identity = path.read_bytes()
     run_command("strace", "-f", "-o", os.devnull, "-P", path, "-e", "inject=read,pread64:error=EIO",
-                MENDFS_BINARY, "server", "adopt", "--config", cluster.config, "--index", 0)
+                MENDFS_BINARY, "server", "adopt", "--config", cluster.config, "--index", 0,
+                "--set-count", 1)
     assert path.read_bytes() not in (b"", old_identity)
     check_frames_after_start(cluster, names)
 

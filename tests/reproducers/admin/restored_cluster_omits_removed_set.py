@@ -43,7 +43,7 @@ def reproduce():
         for index in INDEXES:
             cluster.wipe(index)
             copy_directory(f"{cluster.directory}/backup{index}", cluster.get_directory(index))
-            if cluster.run_offline("server", "adopt", index=index).returncode:
+            if cluster.run_offline("server", "adopt", "--set-count", 2, index=index).returncode:
                 return None  # A refusal is a valid fix.
         cluster.start(*INDEXES)
         time.sleep(5)

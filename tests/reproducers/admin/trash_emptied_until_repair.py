@@ -42,7 +42,7 @@ def reproduce():
         cluster.unmount()
         cluster.stop(0, 1, 2)
         for server_index in range(3):
-            cluster.run_offline("server", "adopt", index=server_index, check=True)
+            cluster.run_offline("server", "adopt", "--set-count", 1, index=server_index, check=True)
         cluster.start(0, 1, 2)
         cluster.wait_for_heal()
         if IS_CONTROL:

@@ -30,7 +30,7 @@ def run_variant(command):
         copy_in_place(image, store)
         cluster.delete_volatile_watermarks(cluster.get_directory(0))
         if command == "adopt" and not IS_CONTROL:
-            result = cluster.run_offline("server", "adopt", index=0)
+            result = cluster.run_offline("server", "adopt", "--set-count", 1, index=0)
             log(f"adopt: exit status {result.returncode}:", result.text)
         cluster.start(0, 2)
         time.sleep(8)

@@ -41,7 +41,7 @@ def reproduce():
         for index in range(3):
             cluster.wipe(index)
             shutil.move(f"{cluster.directory}/backup/{index}", cluster.get_directory(index))
-            result = cluster.run_offline("server", "adopt", index=index, config=config)
+            result = cluster.run_offline("server", "adopt", "--set-count", 2, index=index, config=config)
             if result.returncode:
                 return log("adopt refuses:", result.text)
         cluster.start(0, 1, 2, config=config)

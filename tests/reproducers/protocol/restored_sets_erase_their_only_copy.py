@@ -101,7 +101,8 @@ def reproduce():
             if index == SPARE_INDEX and not IS_CONTROL:
                 continue
             copy_directory(f"{cluster.directory}/backup{index}", get_directory(index))
-            cluster.run_mendfs("server", "adopt", "--index", index, check=index != SPARE_INDEX)
+            cluster.run_mendfs("server", "adopt", "--index", index, "--set-count", INITIAL_SET_COUNT + 1,
+                               check=index != SPARE_INDEX)
         cluster.control_server("start", *(index for index in SERVER_INDEXES if index != SPARE_INDEX))
         cluster.run_mendfs("heal", "wait", "--timeout", 60)
         time.sleep(3)
