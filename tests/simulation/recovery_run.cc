@@ -20,7 +20,7 @@ namespace {
 
 constexpr size_t kRecoverySetCount = 3;
 constexpr size_t kRecoveryDirectoryCount = 4;
-constexpr Duration kRecoveryTimeLimit = 2h;
+constexpr Duration kRecoveryTimeLimit = 1h;
 constexpr std::array<std::string_view, 7> kRecoveryBranches = {
     "move: claimed",   "move: copied", "move: sealed",  "move: delta imported",
     "move: committed", "move: opened", "move: released"};
@@ -224,17 +224,19 @@ class RecoveryRun final : public TestHooks {
   Task<std::vector<SimulatedServer*>> RestoreSet(size_t set_index,
                                                  std::span<const SimulatedDisk::Image> images) {
     std::vector<SimulatedServer*> members = GetMembers(set_index);
+    const size_t index = random_.DrawBelow(kReplicaCount);
+    members[index]->disk.RestoreSnapshot(images[index], SimulatedDisk::RestoreMode::kFileCopy);
+    const bool has_all_blobs = co_await HasAllBlobs(*members[index], slots_);
     for (SimulatedServer* server : members) server->disk.Wipe();
-    if (random_.DrawChance(0.6)) {
+    if (random_.DrawChance(0.6) || !has_all_blobs) {
       CountBranch("operator adopts the backups of a set");
-      for (size_t index = 0; index < kReplicaCount; ++index) {
-        members[index]->disk.RestoreSnapshot(images[index], SimulatedDisk::RestoreMode::kFileCopy);
-        co_await Adopt(*members[index]);
+      for (size_t each = 0; each < kReplicaCount; ++each) {
+        members[each]->disk.RestoreSnapshot(images[each], SimulatedDisk::RestoreMode::kFileCopy);
+        co_await Adopt(*members[each]);
       }
       co_return members;
     }
     CountBranch("operator recovers a set from one member");
-    const size_t index = random_.DrawBelow(kReplicaCount);
     // Without an adoption, it is a member that has been down since the backup.
     const bool is_copy = backup_->set_indexes.size() > 1 || random_.DrawChance(0.3);
     members[index]->disk.RestoreSnapshot(images[index], is_copy ? SimulatedDisk::RestoreMode::kFileCopy

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "server/heal/table_cursor.h"
+#include "server/replica/blob_lists.h"
 #include "server/replica/slot_gates.h"
 
 namespace mendfs {
@@ -14,6 +15,7 @@ struct StoredSlot {
   SlotGate gate;
   bool is_undecided = false;
   bool has_records = false;
+  bool lacks_blob = false;
   std::set<FileId> file_ids;
 };
 using StoredSlots = std::map<Slot, StoredSlot>;
@@ -37,6 +39,8 @@ Task<StoredSlots> ReadStoredSlots(SimulatedServer& server, const std::set<Slot>&
       const auto value = DecodeTrusted<Value>(DecodeTrusted<Record>(row.value).value);
       StoredSlot& stored = stored_slots[GetSlot(row.key)];
       stored.has_records |= value.HasContent();
+      for (const BlobId& id : ListUnpagedBlobs(value))
+        stored.lacks_blob |= !store->HasBlob(MakeBlobKey(row.key, id));
       if (value.FindInode() != nullptr) stored.file_ids.insert(GetFileId(row.key));
     }
   }
@@ -69,6 +73,11 @@ std::set<FileId> SelectSurvivingFiles(std::vector<StoredSlot> copies) {
 }
 
 }  // namespace
+
+Task<bool> HasAllBlobs(SimulatedServer& server, std::set<Slot> slots) {
+  const StoredSlots stored_slots = co_await ReadStoredSlots(server, slots);
+  co_return std::ranges::none_of(stored_slots, [](const auto& stored) { return stored.second.lacks_blob; });
+}
 
 Task<std::set<FileId>> ListSurvivingFiles(std::vector<std::vector<SimulatedServer*>> sets,
                                           std::set<Slot> slots) {

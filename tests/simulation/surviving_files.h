@@ -8,6 +8,9 @@
 
 namespace mendfs {
 
+// A recovery from a member that lacks a blob loses data, after which no heal ends. REQUIRES: it is stopped.
+Task<bool> HasAllBlobs(SimulatedServer& server, std::set<Slot> slots);
+
 // `sets` has the stopped members of each set that have a store. A file survives if the newest owner of its
 // slot has it on all of them. Without such an owner, it survives if every set with records of the slot does,
 // apart from those that had begun to erase them. Slots with an undecided gate are omitted.

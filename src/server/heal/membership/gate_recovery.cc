@@ -255,6 +255,7 @@ class GateRecovery {
                             gate.move_id = location.move_id;
                             gate.other_set_index = location.set_index;
                             gate.needs_release = true;
+                            gate.keeps_orphans = false;
                           } else if (has_grace_period_ended && gate.move_id == own_gate.move_id) {
                             gate.keeps_orphans = false;
                           }
