@@ -18,6 +18,7 @@
 #include "server/node/stored_layout.h"
 #include "server/replica/blob_reads.h"
 #include "server/replica/set_space.h"
+#include "server/replica/slot_gates.h"
 #include "server/storage/disk.h"
 
 namespace mendfs {
@@ -418,7 +419,8 @@ class Standby {
   Result<> CheckRelease() {
     const size_t set_index = metadata_.member_index / kReplicaCount;
     // The layout decides, because a mistake in a configuration file must erase nothing.
-    const bool is_set_removed = cluster_.map.GetLayout().GetSetState(set_index) == SetState::kRemoved;
+    const bool is_set_removed = cluster_.map.GetLayout().GetSetState(set_index) == SetState::kRemoved &&
+                                !MayHoldRestoredSlots(store_, metadata_);
     if (has_passed_barriers_ || is_set_removed || !IsEnabled(SafetyRule::kReleaseNeedsBarriers)) {
       RETURN_IF_ERROR(CheckStoreIsErasable());
       CountBranch("retired member released");

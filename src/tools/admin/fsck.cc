@@ -214,7 +214,8 @@ class Pass {
     if (value.intent) return "an intent";
     if (value.GetEntry().creation) return "an unfinished creation";
     if (!value.GetEntry().receipts.empty()) return "a receipt";
-    if (!value.IsOrphan() || open_file_ids_.contains(GetFileId(key))) return nullptr;
+    if (!value.IsOrphan() || open_file_ids_.contains(GetFileId(key)) || open_file_ids_.contains(kAnyFileId))
+      return nullptr;
     if (AwaitsAnyRepair(session_.cluster)) return nullptr;  // See IsKeptForRepair.
     const Clock change_clock = value.authors.empty() ? 0 : value.authors.back().clock;
     const bool is_overdue =

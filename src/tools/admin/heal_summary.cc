@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "client/health/server_probe.h"
+#include "client/layout/layout_register.h"
 
 namespace mendfs {
 namespace {
@@ -145,6 +146,22 @@ std::optional<double> EstimateRemainingSeconds(const ServerBacklog& before, cons
   return remaining_seconds;
 }
 
+// `set remove` stores the slot map in every other set, so only a restoration of those leaves slots behind.
+Task<> CountUnservedSlots(ClusterClient& cluster, HealSummary& summary) {
+  const auto has_slots = [&](size_t set_index) { return cluster.GetSlotMap().GetSlotCount(set_index) > 0; };
+  const auto has_quorum = [&](size_t set_index) {
+    return summary.sets[set_index].voting_count >= kQuorumSize;
+  };
+  if (std::ranges::none_of(cluster.map.removed_set_indexes, has_slots) ||
+      !std::ranges::all_of(summary.ListSetIndexes(), has_quorum))
+    co_return;
+  co_await RefreshSlotMap(cluster);
+  for (const size_t set_index : cluster.map.removed_set_indexes) {
+    if (set_index < summary.sets.size())
+      summary.sets[set_index].unserved_slot_count = cluster.GetSlotMap().GetSlotCount(set_index);
+  }
+}
+
 Task<Result<HealSummary>> FetchStatuses(Session& session, const HealSummary* earlier = nullptr) {
   ServerAddresses addresses;
   if (earlier != nullptr) {
@@ -164,6 +181,7 @@ Task<Result<HealSummary>> FetchStatuses(Session& session, const HealSummary* ear
   HealSummary summary = SummarizeReports(std::move(reports), time, session.cluster.timing);
   for (size_t index = 0; index < summary.sets.size(); ++index)
     summary.sets[index].is_in_use = session.cluster.IsSetInUse(index);
+  co_await CountUnservedSlots(session.cluster, summary);
   for (ServerReport& spare : spares) summary.spares.push_back({std::move(spare)});
   co_return summary;
 }

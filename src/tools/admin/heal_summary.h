@@ -68,7 +68,8 @@ struct SetBacklog {
   // An upper bound of the file bytes with one reachable copy. Empty if no member votes.
   std::optional<uint64_t> single_copy_bytes;
   SetState state = SetState::kActive;
-  bool is_in_use = true;  // See ClusterClient::IsSetInUse.
+  size_t unserved_slot_count = 0;  // Of a removed set: the slots that all other sets still assign to it.
+  bool is_in_use = true;           // See ClusterClient::IsSetInUse.
 };
 
 struct HealSummary {

@@ -235,6 +235,15 @@ Assessment AssessHealth(const HealSummary& summary) {
     }
     for (std::string& problem : set.problems) problems.emplace(set.health, std::move(problem));
   }
+  for (size_t set_index = 0; set_index < summary.sets.size(); ++set_index) {
+    if (summary.sets[set_index].unserved_slot_count == 0) continue;
+    assessment.health = Health::kUnavailable;
+    problems.emplace(
+        Health::kUnavailable,
+        fmt::format("{} slots have no owner, because the other sets are from before the removal of set {}; "
+                    "see docs/disaster-recovery.md",
+                    summary.sets[set_index].unserved_slot_count, set_index));
+  }
   for (auto& [health, problem] : problems) assessment.problems.push_back(std::move(problem));
   for (size_t index = 0; index < summary.servers.size(); ++index) {
     const ServerBacklog& server = summary.servers[index];
