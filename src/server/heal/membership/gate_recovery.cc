@@ -226,6 +226,10 @@ class GateRecovery {
     const size_t source_index = gate.other_set_index;
     // See GracePeriodExpiry.
     if (source_index >= cluster_.GetSetCount() || cluster_.map.IsSetRemoved(source_index)) co_return false;
+    // Only a gate without a grace period starts a move, such as one back to the source.
+    CO_ASSIGN_OR_RETURN(const SlotGate source_gate, co_await ReadGate(source_index, slot));
+    if (source_gate.state == GateState::kImporting && source_gate.move_id > gate.arrival_move_id)
+      co_return true;
     std::vector<Slot> slots{slot};
     CO_ASSIGN_OR_RETURN(const std::set<Slot> closed_slots,
                         co_await FetchClosedSlots(cluster_.GetSet(source_index), std::move(slots)));
