@@ -99,6 +99,14 @@ TEST_P(KeptFilesTest, ReportOnFullDisksSurvivesARestart) {
     for (size_t index = 0; index < kReplicaCount; ++index)
       GetMember(kFileSet, index).disk.SetFilledByOtherProgram(true);
     co_await Sleep(5s);
+    // Uses up the share of the reserve in which reports are still saved.
+    for (size_t count = 0; count < 100;
+         count += hooks_.branch_counts["report of an open file not saved"] > 0 ? 1 : 0) {
+      handle_ = admin_.KeepOpen(file_id_, ReportMode::kMarker);
+      co_await admin_.open_files.WaitUntilReported(file_id_);
+      handle_.reset();
+      co_await admin_.open_files.ConfirmClose(file_id_);
+    }
     co_await OpenFileAndFreeze();
     for (size_t index = 0; index < kReplicaCount; ++index)
       GetMember(kFileSet, index).Crash(CrashType::kProcess);

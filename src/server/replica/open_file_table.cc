@@ -22,6 +22,9 @@ constexpr uint64_t kAggregateVersion = uint64_t{1} << 56U;
 // These two bound the work of one turn.
 constexpr size_t kMaxAggregateMemberCount = 512;
 constexpr size_t kMaxMemberFileCount = kOpenFileBatchCount;
+// Reports may take this share of an exhausted reserve, and each takes at least one block of the log.
+constexpr uint64_t kReserveDivisor = 8;
+constexpr uint64_t kSyncBytes = 4096;
 
 std::string MakeRowKey(ClientId client_id, uint8_t bucket_index) {
   return std::string(kRowPrefix) + EncodeBigEndian(client_id) + static_cast<char>(bucket_index);
@@ -273,8 +276,8 @@ void OpenFileTable::StoreBucket(ClientId client_id, Client& client, const OpenFi
   if (std::ranges::any_of(unsaved_ids, may_be_orphan) ||
       std::ranges::binary_search(unsaved_ids, kAnyFileId)) {
     SaveBucket(client_id, bucket.index);
-  } else if (!unsaved_ids.empty()) {
-    SavePlaceholder();
+  } else if (!unsaved_ids.empty() && !placeholder_id_) {
+    SaveBucketOrPlaceholder(client_id, bucket);
   }
   SaveChanges();
 }
@@ -286,14 +289,22 @@ void OpenFileTable::SaveChanges() {
     const auto [client_id, index] = *unsaved_buckets_.begin();
     SaveBucket(client_id, index);
   }
+  used_reserve_bytes_ = 0;
   if (const std::optional<ClientId> client_id = std::exchange(placeholder_id_, std::nullopt))
     SaveBucket(*client_id, GetBucketIndex(kAnyFileId));
 }
 
-// After a restart it is a silent client, which the peers copy, and which expires with the lost ones.
-void OpenFileTable::SavePlaceholder() {
-  if (placeholder_id_ || !IsEnabled(SafetyRule::kLostReportsKeepOrphans)) return;
-  CountBranch("placeholder of unsaved reports stored");
+// After a restart the placeholder is a silent client, which the peers copy, and which expires with the lost
+// ones.
+void OpenFileTable::SaveBucketOrPlaceholder(ClientId client_id, const OpenFileBucket& changed_bucket) {
+  used_reserve_bytes_ += kSyncBytes + sizeof(FileId) * changed_bucket.file_ids.size();
+  if (replica_.store.GetLogSpace() == LogSpace::kAmple &&
+      used_reserve_bytes_ <= replica_.store.GetSpace().reserve_bytes / kReserveDivisor) {
+    SaveBucket(client_id, changed_bucket.index);
+    return;
+  }
+  CountBranch("report of an open file not saved");
+  if (!IsEnabled(SafetyRule::kLostReportsKeepOrphans)) return;
   placeholder_id_ = replica_.scheduler.DrawRandom();
   const OpenFileBucket bucket{GetBucketIndex(kAnyFileId), 1, {kAnyFileId}};
   replica_.store.Insert(Table::kMetadata, MakeRowKey(*placeholder_id_, bucket.index), Encode(bucket));

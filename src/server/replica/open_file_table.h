@@ -1,5 +1,5 @@
 // The files of this replica's set that each client has open. The files are durable, on a full disk only
-// if they are orphans; the liveness is not. See HasLostReports for the others.
+// the orphans and a limited number of others; the liveness is not. See HasLostReports for the rest.
 // An aggregate is a client that a replica has made from the files of several silent ones. It is stored,
 // copied and erased like any other. See journal/bugs/exited-programs-block-opens.md.
 #pragma once
@@ -94,7 +94,7 @@ class OpenFileTable {
   Duration GetSilence(const Client& client) const;
   void StoreBucket(ClientId client_id, Client& client, const OpenFileBucket& bucket);
   void SaveBucket(ClientId client_id, uint8_t index);
-  void SavePlaceholder();
+  void SaveBucketOrPlaceholder(ClientId client_id, const OpenFileBucket& changed_bucket);
   void SaveBucketsOfFile(FileId file_id);
   void ReplaceBucket(Client& client, const OpenFileBucket& bucket);
 
@@ -107,6 +107,7 @@ class OpenFileTable {
   absl::btree_set<std::pair<Slot, FileId>> slot_files_;  // The files in client_counts_.
   // Of the stored report of kAnyFileId that stands for unsaved_buckets_. Only a restart loads it.
   std::optional<ClientId> placeholder_id_;
+  uint64_t used_reserve_bytes_ = 0;                         // By reports, since the reserve was exhausted.
   std::set<std::pair<ClientId, uint8_t>> unsaved_buckets_;  // With the index of the bucket.
   size_t file_count_ = 0;                                   // The sum of client_counts_.
   size_t aggregated_file_count_ = 0;                        // The part of it that aggregates hold.
