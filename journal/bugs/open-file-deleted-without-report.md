@@ -8,7 +8,7 @@
 
 **Fix.** The invariant: *an `open` succeeds only if every later deletion has to see its report.*
 
-- A full replica saves reports within an eighth of its reserve. With the first one beyond that, it stores one placeholder: a client with the file id that means "any". Only a restart loads it. The peers copy it, and it expires, like any silent client.
+- A full replica saves reports within 1/64 of its data and 4 MiB. With the first one beyond that, it stores one placeholder: a client with the file id that means "any". Only a restart loads it. The peers copy it, and it expires, like any silent client.
   No message or format is new. Saving each report would let readers use up the space that deletions need. My first version had only the placeholder, and
   `test_another_program_keeps_all_disks_full` failed, because 400 reads before a restart delayed the return of all space.
 - An open that finds an orphan after its report rewrites the inode. That changes the last author, which the deletion compares, and restarts the 10 s. The open and the create of a mount and the library share it.

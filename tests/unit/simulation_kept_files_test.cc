@@ -99,13 +99,14 @@ TEST_P(KeptFilesTest, ReportOnFullDisksSurvivesARestart) {
     for (size_t index = 0; index < kReplicaCount; ++index)
       GetMember(kFileSet, index).disk.SetFilledByOtherProgram(true);
     co_await Sleep(5s);
-    // Uses up the share of the reserve in which reports are still saved.
+    // Uses up the share of the log in which reports are still saved.
+    const FileId other_id = MakeFileId(1, 1, GetFileSlot(file_id_));
     for (size_t count = 0; count < 100;
          count += hooks_.branch_counts["report of an open file not saved"] > 0 ? 1 : 0) {
-      handle_ = admin_.KeepOpen(file_id_, ReportMode::kMarker);
-      co_await admin_.open_files.WaitUntilReported(file_id_);
+      handle_ = admin_.KeepOpen(other_id, ReportMode::kMarker);
+      co_await admin_.open_files.WaitUntilReported(other_id);
       handle_.reset();
-      co_await admin_.open_files.ConfirmClose(file_id_);
+      co_await admin_.open_files.ConfirmClose(other_id);
     }
     co_await OpenFileAndFreeze();
     for (size_t index = 0; index < kReplicaCount; ++index)

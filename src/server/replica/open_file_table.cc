@@ -22,8 +22,10 @@ constexpr uint64_t kAggregateVersion = uint64_t{1} << 56U;
 // These two bound the work of one turn.
 constexpr size_t kMaxAggregateMemberCount = 512;
 constexpr size_t kMaxMemberFileCount = kOpenFileBatchCount;
-// Reports may take this share of an exhausted reserve, and each takes at least one block of the log.
-constexpr uint64_t kReserveDivisor = 8;
+// What reports may take on a full disk. Its log has allocated a quarter of the data in advance.
+constexpr uint64_t kReportShareDivisor = 64;
+constexpr uint64_t kMaxReportBytes = uint64_t{4} << 20U;
+// The least space that a saved report takes in the log.
 constexpr uint64_t kSyncBytes = 4096;
 
 std::string MakeRowKey(ClientId client_id, uint8_t bucket_index) {
@@ -298,8 +300,9 @@ void OpenFileTable::SaveChanges() {
 // ones.
 void OpenFileTable::SaveBucketOrPlaceholder(ClientId client_id, const OpenFileBucket& changed_bucket) {
   used_reserve_bytes_ += kSyncBytes + sizeof(FileId) * changed_bucket.file_ids.size();
-  if (replica_.store.GetLogSpace() == LogSpace::kAmple &&
-      used_reserve_bytes_ <= replica_.store.GetSpace().reserve_bytes / kReserveDivisor) {
+  const uint64_t max_bytes =
+      std::min(replica_.store.GetSpace().data_bytes / kReportShareDivisor, kMaxReportBytes);
+  if (replica_.store.GetLogSpace() <= LogSpace::kLow && used_reserve_bytes_ <= max_bytes) {
     SaveBucket(client_id, changed_bucket.index);
     return;
   }
