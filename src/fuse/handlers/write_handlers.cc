@@ -24,6 +24,9 @@
 namespace mendfs::fuse {
 namespace {
 
+// The kernel splits a call with one buffer into larger parts.
+constexpr size_t kMinSplitAppendBytes = kMaxAtomicBytes / 2;
+
 struct WriteTarget {
   uint64_t offset = 0;  // For an append, only the size that the kernel saw last.
   bool is_append = false;
@@ -122,7 +125,14 @@ Task<Result<>> ApplyWrite(Request& request, NodeId node_id, FileInfo info, Write
 
 Task<Result<>> WriteAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
                              Buffer bytes) {
+  if (std::exchange(request.adapter.open_files.Get(info->fh).has_hidden_append_error, false))
+    co_return MakeError(EIO, "the previous append to file {} may have stored more than it returned",
+                        request.GetFileId(node_id));
   const Result<> result = co_await ApplyWrite(request, node_id, info, target, bytes);
+  // The kernel drops the error of a later part of a call, and the program would append that part again.
+  OpenFile& file = request.adapter.open_files.Get(info->fh);
+  file.has_hidden_append_error = file.may_continue_append && HasErrorCode(result, EIO);
+  file.may_continue_append = result && target.is_append && bytes.GetSize() >= kMinSplitAppendBytes;
   request.adapter.open_files.Get(info->fh).writers->expects_rollback = !result && HasFlag(*info, O_DIRECT);
   CO_RETURN_IF_ERROR(result);
   ReplyWrite(request, node_id, target, bytes.GetSize());
@@ -168,16 +178,14 @@ Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, W
   if (target.must_be_end &&
       !(writers.size_history.IsAtMost(target.offset) && IsInWriteWithoutFlags(request.GetThreadId())))
     mode = (co_await ReadWriteMode(request, node_id, target)).value_or(WriteMode::kUnknown);
-  const SizeBounds sizes = GetKernelSizes(request.GetNode(node_id));
-  // Both modes give the same result at the end of the file.
-  const bool must_be_end =
-      mode == WriteMode::kUnknown && sizes.min == target.offset && sizes.max == target.offset;
-  if ((mode != WriteMode::kAtOffset && !must_be_end) || !MayBufferWrite(request, node_id, info))
-    co_return co_await WriteAndReply(request, node_id, info, target, std::move(bytes));
   WriteBuffer& buffer = request.adapter.write_buffer;
-  CO_RETURN_IF_ERROR(buffer.AddWrite(request.adapter.open_files.Get(info->fh).writer, request.credentials,
-                                     target.offset, bytes.GetView(), MakeLockFence(request, node_id, info),
-                                     must_be_end));
+  const std::shared_ptr<BufferedWriter> writer = request.adapter.open_files.Get(info->fh).writer;
+  // A write of an unknown mode is refused if another mount has changed the size, so its caller must wait.
+  if (mode != WriteMode::kAtOffset || !MayBufferWrite(request, node_id, info) ||
+      !buffer.HasSpaceFor(*writer, bytes.GetSize()))
+    co_return co_await WriteAndReply(request, node_id, info, target, std::move(bytes));
+  CO_RETURN_IF_ERROR(buffer.AddWrite(writer, request.credentials, target.offset, bytes.GetView(),
+                                     MakeLockFence(request, node_id, info)));
   writers.buffering_thread_id = request.GetThreadId();
   co_await buffer.WaitForSpace(request.GetFileId(node_id));
   ReplyWrite(request, node_id, target, bytes.GetSize());
@@ -185,6 +193,9 @@ Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, W
 }
 
 Task<Result<>> StartWrite(Request& request, NodeId node_id, FileInfo info, WriteTarget target, Buffer bytes) {
+  const std::shared_ptr<BufferedWriter>& writer = request.adapter.open_files.Get(info->fh).writer;
+  if (writer != nullptr && std::exchange(writer->follows_failure, false))
+    request.adapter.write_buffer.ForgetFailure(writer->file_id);
   const auto write = MayBufferWrite(request, node_id, info) ? BufferAndReply : WriteAndReply;
   return write(request, node_id, info, target, std::move(bytes));
 }

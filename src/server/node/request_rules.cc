@@ -51,7 +51,11 @@ bool HasValidFields(const ReadRequest& request) {
          std::ranges::all_of(request.renewals, IsValidKey, &LeaseRenewal::key);
 }
 
-bool HasValidFields(const PageLeaseRequest& request) { return request.keys.size() <= kMaxRenewalCount; }
+bool HasValidFields(const PageLeaseRequest& request) {
+  const Duration drop_duration(request.extension.drop_nanoseconds);
+  return request.keys.size() <= kMaxRenewalCount && drop_duration >= Duration::zero() &&
+         drop_duration <= kMaxLeaseDeadline;
+}
 
 // The acceptor checks the value.
 bool HasValidFields(const AcceptRequest& request) {
@@ -210,15 +214,15 @@ bool NeedsAdminKey(const Request& request) {
     return read->ballot && IsReservedRegister(read->key);
   return IsAnyOf<
       ScanLostRangeRequest, ListUndecidedKeysRequest, ReadVersionsRequest, PrepareRewriteRequest,
-      SkipPeerRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest, DigestRequest, FetchRequest,
-      ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest, ListBlobsRequest, SurveyClientsRequest,
-      PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest, ReadRangeRequest, ProposeMembershipRequest,
-      ClaimMemberRequest, HandoverRequest, OfferBlobsRequest, ListBlobWindowRequest, ReadBlobWindowRequest,
-      ConnectBackRequest, MergeSlotMapRequest, RecordMoveRequest, ListOlderProgramsRequest,
-      StoreFeatureLevelsRequest, GetPublicationAgeRequest, ListAnnouncedUnlinksRequest, ListBlobRangesRequest,
-      ListPendingUnlinksRequest, StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest,
-      ListClosedSlotsRequest, ListReportedFilesRequest, ForwardImportRequest, ImportSlotStateRequest>(
-      request);
+      SkipPeerRequest, WitnessStartRequest, HelloRequest, ListClientsRequest, FetchOpenFilesRequest,
+      DigestRequest, FetchRequest, ListAuditsRequest, HealBarrierRequest, MergeMembershipRequest,
+      ListBlobsRequest, SurveyClientsRequest, PublishSummariesRequest, CatchUpRequest, FetchBlobsRequest,
+      ReadRangeRequest, ProposeMembershipRequest, ClaimMemberRequest, HandoverRequest, OfferBlobsRequest,
+      ListBlobWindowRequest, ReadBlobWindowRequest, ConnectBackRequest, MergeSlotMapRequest,
+      RecordMoveRequest, ListOlderProgramsRequest, StoreFeatureLevelsRequest, GetPublicationAgeRequest,
+      ListAnnouncedUnlinksRequest, ListBlobRangesRequest, ListPendingUnlinksRequest, MeasureFreeSpaceRequest,
+      StartTrackerRequest, PollTrackerRequest, SetLeaseDeadlineRequest, ListClosedSlotsRequest,
+      ListReportedFilesRequest, ForwardImportRequest, ImportSlotStateRequest>(request);
 }
 
 bool NeedsVotingReplica(const Request& request, bool is_starting_with_open_files) {

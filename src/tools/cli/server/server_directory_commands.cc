@@ -1,4 +1,5 @@
 // mendfs server adopt, mendfs server recover.
+#include <fcntl.h>
 #include <fmt/chrono.h>
 
 #include <span>
@@ -29,6 +30,7 @@ namespace {
 
 struct AdoptArguments {
   ServerSelection selection;
+  bool accepts_data_loss = false;
   std::optional<size_t> set_count;
 };
 
@@ -65,6 +67,11 @@ Result<> UseStore(const SelectedServer& server, StoreAccess access,
   // Opening the store already adopts it, or discards its corrupt tail.
   RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerLabels(*disk, server.node_options)));
   RETURN_IF_ERROR(loop.RunUntilComplete(CheckOwnerOfUnusableStore(*disk, server.node_options)));
+  // The store takes its files for durable, and a copy may be only in the page cache.
+  if (options.adopts_copy) {
+    ASSIGN_OR_RETURN(const File volume, File::Open(server.directory / kVolumeName, O_RDONLY | O_DIRECTORY));
+    RETURN_IF_ERROR(volume.SyncFileSystem());
+  }
   // A read-only index restores the same blocks in memory. `disk` holds the lock of the directory.
   if (access == StoreAccess::kReadWrite) RestoreTableBlocks(server.directory / kVolumeName / kIndexName);
   ASSIGN_OR_RETURN(const auto store, loop.RunUntilComplete(OpenStore(loop, *disk, options,
@@ -112,6 +119,7 @@ Result<> AdoptDirectory(const AdoptArguments& arguments) {
   const ServerSelection& selection = arguments.selection;
   ASSIGN_OR_RETURN(SelectedServer server, LoadSelectedServer(selection));
   server.config.store.adopts_copy = true;
+  server.config.store.adopts_only_sealed_log = !arguments.accepts_data_loss;
   RETURN_IF_ERROR(server.config.MakeNetworkOptions(Role::kAdmin));
   if (server.config.cluster_map.IsServerRemoved(selection.server_index)) {
     return MakeError(EINVAL,
@@ -133,7 +141,8 @@ Result<> AdoptDirectory(const AdoptArguments& arguments) {
   RETURN_IF_ERROR(result);
   fmt::print(
       "Adopted {} as server {}. Once all members of its set vote, run `mendfs repair`; until then, deleted "
-      "files keep their space.\n",
+      "files keep their space.\nIf the server has run since this copy was made, later writes that no other "
+      "running member has are missing.\n",
       server.directory.string(), selection.server_index);
   return {};
 }
@@ -351,6 +360,8 @@ void AddDirectorySubcommands(CLI::App& server) {
       .add_option("--set-count", adoption->set_count,
                   "The number of sets that the cluster has ever had; required if no member is running")
       ->type_name("N");
+  adopt.add_flag("--accept-data-loss", adoption->accepts_data_loss,
+                 "Vote beside a silent peer even if the server was not shut down");
   AddServerSelectionOptions(adopt, adoption->selection);
   SetAction(adopt, [adoption] { return AdoptDirectory(*adoption); });
 
