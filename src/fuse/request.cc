@@ -58,6 +58,8 @@ bool Request::IsInterrupted() const {
 Task<Result<>> Request::FlushBufferedWrites(NodeId node_id, std::string_view operation) const {
   // Their handlers flush unless they can include the buffered bytes.
   if ((operation == "getattr" || operation == "read") && IsBufferingThread(*this, node_id)) co_return {};
+  // Its handler flushes, because no error may skip a complete unlock.
+  if (operation == "setlk") co_return {};
   // The kernel does not repeat a release, and does not wait for it.
   if (operation == "release") call.is_interrupted = nullptr;
   Result<> result = co_await adapter.write_buffer.Flush(GetFileId(node_id));

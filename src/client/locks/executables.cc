@@ -70,12 +70,26 @@ Task<Result<bool>> IsReported(Session& session, FileId marker, UserScope scope) 
   co_return count.client_count > 0;
 }
 
+// Like IsReported. The marker's client cannot erase it while the set does not answer, so that time moves
+// `deadline`.
+Task<Result<bool>> PollMarker(Session& session, FileId marker, UserScope scope, TimePoint& deadline) {
+  const Duration report_delay = session.open_files.GetMaxReportDelay();
+  const TimePoint start_time = session.scheduler.GetTime();
+  const Result<bool> is_reported = co_await IsReported(session, marker, scope);
+  if (const Duration duration = session.scheduler.GetTime() - start_time; duration > report_delay / 4)
+    deadline += duration;
+  const TimePoint recovery_time =
+      session.cluster.GetSetOfKey(MakeInodeKey(marker)).GetProber().GetRecoveryTime();
+  deadline = std::max(deadline, recovery_time + 2 * report_delay);
+  co_return is_reported;
+}
+
 Task<Result<>> WaitUntilUnreported(Session& session, FileId marker, std::string_view use, UserScope scope,
                                    Duration call_age = {}) {
   const Duration report_delay = session.open_files.GetMaxReportDelay();
-  const TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay - call_age;
+  TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay - call_age;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const bool is_reported, co_await IsReported(session, marker, scope));
+    CO_ASSIGN_OR_RETURN(const bool is_reported, co_await PollMarker(session, marker, scope, deadline));
     if (!is_reported) co_return {};
     if (session.scheduler.GetTime() >= deadline)
       co_return MakeError(ETXTBSY, "another client is {} the file", use);
@@ -104,14 +118,14 @@ Task<Result<ExecutableUse>> StartExecuting(Session& session, FileId file_id, Use
 
 Task<Result<ExecutableUse>> StartWriting(Session& session, FileId file_id, UserScope scope) {
   const Duration report_delay = session.open_files.GetMaxReportDelay();
-  const TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay;
+  TimePoint deadline = session.scheduler.GetTime() + 2 * report_delay;
   while (true) {
     // A writer that waits must not delay or fail further executions, so it reports its marker only
     // afterwards.
     CO_RETURN_IF_ERROR(co_await CheckNotExecuted(session, file_id, scope));
     CO_ASSIGN_OR_RETURN(ExecutableUse use, co_await ReportMarker(session, MakeWriterMarker(file_id)));
     CO_ASSIGN_OR_RETURN(const bool is_executed,
-                        co_await IsReported(session, MakeExecutionMarker(file_id), scope));
+                        co_await PollMarker(session, MakeExecutionMarker(file_id), scope, deadline));
     if (!is_executed) co_return use;
     // A rebuilt replica can still have a marker whose removal the first check has seen.
     if (session.scheduler.GetTime() >= deadline)

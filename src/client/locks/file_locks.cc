@@ -26,6 +26,7 @@ constexpr int kRenewalJitterDivisor = 20;
 constexpr int kMemberChecksPerRenewal = 3;
 constexpr int kClosingMarkDivisor = 100;
 constexpr int kClosingWaitDivisor = 10;
+constexpr int kRecoveryWaitDivisor = 5;
 constexpr int kEvictionAttemptDivisor = 10;
 constexpr int kFirstEvictionAttemptDivisor = 100;
 constexpr int kMaxUnknownOutcomeCount = 3;
@@ -37,6 +38,14 @@ constexpr size_t kMaxSeenLockedCount = 16384;
 bool ShouldWaitForRelease(const Session& session, const LockConflict& conflict, TimePoint wait_start) {
   const Duration timeout = session.cluster.timing.file_lock_timeout / kClosingWaitDivisor;
   return conflict.close_state != CloseState::kOpen && session.scheduler.GetTime() - wait_start < timeout;
+}
+
+// A close during an outage returns before it has marked or released its locks, which follows the recovery.
+bool MayHaveDelayedRelease(Session& session, FileId file_id) {
+  const TimePoint recovery_time =
+      session.cluster.GetSetOfKey(MakeInodeKey(file_id)).GetProber().GetRecoveryTime();
+  return recovery_time >
+         session.scheduler.GetTime() - session.cluster.timing.file_lock_timeout / kRecoveryWaitDivisor;
 }
 
 Duration GetClosingMarkDuration(const Session& session) {
@@ -331,8 +340,9 @@ Task<Result<>> FileLocks::SetLock(LockCaller caller, FileLockRequest request,
     for (bool has_polled = true; conflict;) {
       if (can_deadlock && IsDeadlocked(waiter_id, deadlock_search))
         co_return MakeError(EDEADLK, "the holder of the lock waits for a lock of the caller");
-      const Result<> may_wait =
+      Result<> may_wait =
           ShouldWaitForRelease(session_, *conflict, wait_start) ? Result<>() : check_may_wait();
+      if (HasErrorCode(may_wait, EAGAIN) && MayHaveDelayedRelease(session_, caller.file_id)) may_wait = {};
       const bool is_non_blocking = HasErrorCode(may_wait, EAGAIN) || request.family == LockFamily::kMapping;
       if (is_non_blocking || (has_polled && session_.scheduler.GetTime() >= eviction_time)) {
         if (co_await EvictConflictingHolders(caller, request, is_interrupted)) {
@@ -371,11 +381,14 @@ Task<FileLocks::Attempt> FileLocks::FindConflict(LockCaller caller, FileLockRequ
     if (conflict) conflict->process_id = FindProcessId(caller, *conflict);
     co_return conflict;
   };
-  while (true) {
+  for (const TimePoint wait_start = session_.scheduler.GetTime();;) {
     CO_ASSIGN_OR_RETURN(const std::optional<LockConflict> conflict,
                         co_await WaitForClosingHolders(find_conflict));
-    if (!conflict || !co_await EvictConflictingHolders(caller, request, [] { return false; }))
+    if (conflict && MayHaveDelayedRelease(session_, caller.file_id)) {
+      co_await session_.scheduler.Sleep(DrawPollInterval(session_, wait_start));
+    } else if (!conflict || !co_await EvictConflictingHolders(caller, request, [] { return false; })) {
       co_return conflict;
+    }
   }
 }
 

@@ -42,6 +42,7 @@ Task<Result<FileLockRequest>> ResolveLockRequest(Request& request, NodeId node_i
   CO_ASSIGN_OR_RETURN(const std::optional<int64_t> start_from_end,
                       co_await request.adapter.call_inspector.ReadLockStartFromEnd(request.GetThreadId()));
   if (!start_from_end) co_return ConvertToRequest(lock);
+  CO_RETURN_IF_ERROR(co_await request.FlushBufferedWrites(node_id, "lock"));
   CO_ASSIGN_OR_RETURN(const InodePointer inode,
                       co_await ReadInode(request.session, request.GetFileId(node_id)));
   if (__builtin_add_overflow(inode->size, *start_from_end, &lock.l_start) ||
@@ -94,13 +95,14 @@ Task<Result<>> SetLockAndReply(Request& request, NodeId node_id, FileInfo info, 
     is_owned_by_process = std::bind_front(IsBlockedInPosixLock, request.GetThreadId());
   const LockMode mode = lock.lock.mode;
   FileLocks& locks = request.session.file_locks;
-  if (mode != LockMode::kExclusive) {
-    const Result<> saved =
-        ConvertSaveResult(co_await PrepareUnlock(request.adapter, node_id, lock.lock.range));
-    if (!saved && IsCompleteUnlock(lock.lock))
-      co_await ReleaseLocks(request.adapter, node_id, ReleaseOwner(locks, caller, lock));
-    CO_RETURN_IF_ERROR(saved);
-  }
+  Result<> saved;
+  if (request.adapter.write_buffer.HasWrites(caller.file_id))
+    saved = co_await request.FlushBufferedWrites(node_id, IsCompleteUnlock(lock.lock) ? "flush" : "lock");
+  if (saved && mode != LockMode::kExclusive)
+    saved = ConvertSaveResult(co_await PrepareUnlock(request.adapter, node_id, lock.lock.range));
+  if (!saved && IsCompleteUnlock(lock.lock))
+    co_await ReleaseLocks(request.adapter, node_id, ReleaseOwner(locks, caller, lock));
+  CO_RETURN_IF_ERROR(saved);
   // After a failed writeback the mapping differs from the file, so no lock may suggest that it is shared.
   const Result<> writeback_result = GetWritebackResult(request.GetNode(node_id));
   if (mode != LockMode::kUnlocked) {

@@ -153,8 +153,6 @@ Task<KernelPages::InvalidationResult> KernelPages::InvalidateNode(NodeId node_id
     StoreDeadline(node_id, pages, scheduler.GetTime() + adapter_.session.cluster.timing.lease_duration);
   start_invalidations({0, std::min(pages.end_offset, kMaxFileBytes)});
   while (!invalidations.empty()) {
-    if (adapter_.notifier.GetDeadlines().GetCompletedTime() >= pages.deadline)
-      co_return InvalidationResult::kLocked;
     const TimePoint timeout_time = pages.progress_time + kMaxDropDuration;
     if (adapter_.is_stopping || scheduler.GetTime() >= timeout_time) co_return InvalidationResult::kFailed;
     co_await pages.changed.Wait(
@@ -169,6 +167,8 @@ Task<KernelPages::InvalidationResult> KernelPages::InvalidateNode(NodeId node_id
         invalidations.push_back(invalidation);  // After an error, the deadline drops the range.
       }
     }
+    if (!invalidations.empty() && adapter_.notifier.GetDeadlines().GetCompletedTime() >= pages.deadline)
+      co_return InvalidationResult::kLocked;
   }
   co_return InvalidationResult::kDropped;
 }
