@@ -2,6 +2,7 @@
 
 **Problem.** The kernel uses a cached page without a request. After another mount's write, a mapping and `sendfile` showed old bytes in 1,000 of 1,000 checks of a prototype's harness.
 The same cause lost a store after the last `close`, and let an evicted SQLite transaction read later commits. `bugs/cached-pages-outlive-foreign-write.md` has the first attempt, which notified *after* the commit.
+[bugs/page-leases-fail-at-scale.md](bugs/page-leases-fail-at-scale.md) has the later bound on files, and the extension of a recalled lease.
 
 ## The protocol
 

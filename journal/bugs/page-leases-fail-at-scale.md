@@ -24,6 +24,7 @@ Both new fields may be ignored, so an older server behaves as before.
 **A wrong guess.** 2 µs for a page was too little. At a load average of 180 on 32 cores, a running mount dropped 4 GiB in 1.4 and 2.0 s, and a stopped one still had the last page after 2.7 s in one of two runs.
 
 **Tests.** `PageInvalidationRuleTest` removes each of the two new rules. `PageInvalidationTest` has the limit and the turn. The five reproducers in `tests/reproducers/caches` pass: 0 pages read again instead of 26,134, and 670 writes for each writer in 30 s, of at most 0.1 s, instead of 12.
+With 50,000 mapped files, one round each of the running mount, which shared one core with its notifier, and of the stopped one showed no old byte. With 4 GiB of clean pages, a write took 1.2 to 1.3 s beside a running holder and 7.0 to 7.2 s beside a stopped one, and found the last page dropped in 4 of 4 runs.
 
 **Cost.** Above 8,192 files with pages, some faults repeat. A writer waits for the whole invalidation. A dead mount delays changes of its mapped files by 1.6 s more for each GiB of its cached pages, up to 10 s. The notifier wakes 40 times a second. During an invalidation, unsaved pages can exceed their limit by the file's dirty pages.
 

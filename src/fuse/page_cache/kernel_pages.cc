@@ -16,7 +16,7 @@
 namespace mendfs::fuse {
 namespace {
 
-// See journal/page-leases.md.
+// See journal/bugs/page-leases-fail-at-scale.md.
 constexpr Duration kDropDurationPerPage = 6us;
 // Bounds for how long a mount that is dead, or that drops no page, delays the writers of its files.
 constexpr Duration kMaxDropDuration = 10s;

@@ -16,7 +16,8 @@ constexpr size_t kMaxBlockedCallCount = 4096;
 // A new deadline in the table is at least twice as far ahead. A wait does not count the time for which the
 // machine is suspended.
 constexpr Duration kTableCheckInterval = 25ms;
-// Each deadline in the table makes all of them expire this much earlier. See journal/page-leases.md.
+// Each deadline in the table makes all of them expire this much earlier. See
+// journal/bugs/page-leases-fail-at-scale.md.
 constexpr Duration kDropDurationPerNode = 25us;
 
 TimePoint ReadBootTime() {
