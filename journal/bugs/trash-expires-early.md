@@ -12,6 +12,9 @@
 **Invariant.** An item is deleted only if it had expired, by recorded uptime, under settings that were read after that. Whatever is not recorded counts as downtime, so a doubt keeps the item.
 The list has 128 gaps. A merge moves the shortest to a later clock, which only makes items younger. Items from before the first record, as after an upgrade, keep the earlier rule of two clocks.
 
+A first version trusted the logical clock of the remover. A set that has been down is behind until a client writes a later clock to it, so a new command that touched only that set would have dated its item back by the outage.
+A session therefore pings the registry's set before its first item, and once a minute. If that set does not answer within a second, the removal goes on.
+
 The `QuorumClock` alone would not do: it is in memory, and saturates after 11 minutes. Asking the keeper's wall clock for the true time would let one wrong server falsify every item, so only its differences across gaps are used, to widen the range of possible times.
 
 **Test.** `RetentionRuleTest` with each rule removed, `RetentionTest`, `KeeperStateTest`, and the five scripts.

@@ -150,6 +150,41 @@ TEST_F(RetentionTest, TimesOfAWrongClockAreCorrectedAlsoAfterDowntime) {
   RunScenario(scenario());
 }
 
+class TwoSetRetentionTest : public RetentionRun {
+ protected:
+  TwoSetRetentionTest() : RetentionRun({.set_count = 2}) {}
+};
+
+TEST_F(TwoSetRetentionTest, ItemOnASetThatWasDownHasItsFullTime) {
+  const auto scenario = [&]() -> Task<> {
+    const auto get_set_index = [&](const Key& key) { return session_.cluster.GetSetIndexOfKey(key); };
+    const size_t set_index = 1 - get_set_index(MakeEntryKey(kRootId, kRegistryName));
+    // The removal needs no other set.
+    std::string path;
+    FileId project_id = 0;
+    for (int index = 0; project_id == 0 || get_set_index(MakeInodeKey(project_id)) != set_index ||
+                        get_set_index(MakeGuardKey(project_id, 0)) != set_index;
+         ++index) {
+      path = fmt::format("/show{}", index);
+      project_id = co_await AddDirectory(path, 0777, {}, /*shard_count=*/1);
+    }
+    ExpectSuccess(co_await SetProject(session_, project_id, {.trash_seconds = 100}));
+    co_await AddFile(path + "/frame", "content");
+    co_await Sleep(5s);
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      GetServer((set_index * kReplicaCount) + index).Crash(CrashType::kProcess);
+    co_await Sleep(300s);
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    co_await Sleep(3s);
+    worker_.Restart(CrashType::kProcess);
+    const Location location{project_id, "frame"};
+    ExpectSuccess(co_await Unlink(worker_.GetSession(), {}, location));
+    co_await Sleep(95s);
+    EXPECT_THAT(co_await ListTrash(path), SizeIs(1));
+  };
+  RunScenario(scenario());
+}
+
 TEST(KeeperStateTest, MergedGapsNeverMakeAnItemOlder) {
   KeeperState state;
   for (Clock index = 1; index <= 1000; ++index)

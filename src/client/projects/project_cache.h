@@ -56,6 +56,7 @@ class ProjectCache {
   // Two generations of thread ids, by the clock of the link id. See name_creators.h.
   std::array<absl::flat_hash_map<Clock, uint32_t>, 2> name_creators;
   absl::node_hash_map<size_t, TimePoint> space_wait_times;  // By set index. See trash_space.h.
+  std::optional<TimePoint> keeper_ping_time;                // Of the next one. See trash.cc.
 };
 
 // `root` is null if the directory has been deleted. `read_time` precedes the read.

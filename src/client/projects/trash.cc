@@ -10,6 +10,7 @@
 #include "client/projects/trash_cursor.h"
 #include "client/transaction/settle.h"
 #include "protocol/assigned_numbers.h"
+#include "rpc/call.h"
 #include "rpc/retry.h"
 
 namespace mendfs {
@@ -21,6 +22,7 @@ constexpr size_t kMaxKeptLinkCount = 4096;
 constexpr size_t kMaxHostNameBytes = 255;
 // A file in a trash has about this many TrashPins, each of which stays for that part of the retention longer.
 constexpr int kPinsPerRetention = 100;
+constexpr int kKeeperPingIntervalCount = 60;
 
 bool KeepsRemoval(const ProjectSettings& settings, bool is_replacement) {
   return settings.trash_seconds != 0 && (!is_replacement || settings.keeps_replaced_files);
@@ -47,6 +49,29 @@ Attributes GetDirectoryAttributes(Session& session, FileId directory_id, const I
   Attributes attributes = MakeAttributes(directory_id, directory);
   ApplyDirectorySummary(session, directory, attributes);
   return attributes;
+}
+
+// The keeper measures an item's age on the clock of the registry's set. That of a set which has been down can
+// be far behind, and a new session may know no other. No removal depends on the registry's set, though.
+Task<> FollowKeeperClock(Session& session) {
+  const Timing& timing = session.cluster.timing;
+  const TimePoint now = session.scheduler.GetTime();
+  std::optional<TimePoint>& next_time = session.projects->keeper_ping_time;
+  ReplicaSet& set = session.cluster.GetSetOfKey(MakeEntryKey(kRootId, kRegistryName));
+  if ((next_time && now < *next_time) || !set.HasQuorum()) co_return;
+  bool is_finished = false;
+  Signal finished(session.scheduler);
+  const auto ping = [&]() -> Task<> {
+    Call call(set, PingRequest{});
+    co_await call.Gather({.initial_count = kReplicaCount}, [&] { return call.CountStatus(Status::kOk) > 0; });
+    is_finished = true;
+    finished.NotifyAll();
+  };
+  TaskScope pings;
+  pings.Spawn(ping());
+  // Later pings only add the small jumps of restarts.
+  if (!is_finished) co_await finished.Wait(now + (next_time ? timing.hedge_delay : timing.failure_silence));
+  next_time = now + kKeeperPingIntervalCount * timing.lease_duration;
 }
 
 Removal MakeRemoval(Session& session, const Credentials& credentials, const PendingRemoval& pending,
@@ -131,6 +156,7 @@ Task<Result<>> KeepDirectory(Session& session, const Credentials& credentials,
   if (const auto own = DecodeProjectSettings(directory->project_settings); own && own->trash_seconds != 0)
     settings = *own;
   if (settings.trash_seconds == 0) co_return {};
+  co_await FollowKeeperClock(session);
   Removal removal = MakeRemoval(session, credentials, pending, settings);
   removal.removed_directory = EncodeDirectory(session, directory_id, *directory);
   if (!directory->project_settings.empty()) {
@@ -195,6 +221,7 @@ Task<Result<>> KeepFile(Session& session, const Credentials& credentials, const 
   if (kept_links.erase(kept_link) > 0) co_return {};
   CO_ASSIGN_OR_RETURN(const bool is_repeated,
                       co_await FenceOwnLockIntent(session, credentials, pending.link.file_id));
+  co_await FollowKeeperClock(session);
   const Removal removal = MakeRemoval(session, credentials, pending, settings);
   Result<> result = co_await AddTrashLink(session, settings.trash_directory_id, *pending.directory, removal);
   if (HasErrorCode(result, EMLINK) && session.cluster.IsFeatureLevelUsable(kTrashPinsLevel))
