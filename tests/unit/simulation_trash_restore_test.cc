@@ -212,27 +212,40 @@ TEST_F(RestoreTest, ConcurrentFilesStayWithinTheQuota) {
 }
 
 TEST_F(RestoreTest, SearchFollowsDirectoriesThatChangeDuringIt) {
+  constexpr int kDirectoryCount = 40;
+  const auto change_directory = [&](Location location, Location destination, Duration delay) -> Task<> {
+    co_await Sleep(delay);
+    Session& session = worker_.GetSession();
+    ExpectSuccess(co_await (destination.name.empty() ? RemoveDirectory(session, kShell, location)
+                                                     : Rename(session, kShell, location, destination, {})));
+  };
   const auto scenario = [&]() -> Task<> {
     const FileId project_id = co_await AddProject("/show", kWithTrash);
-    const FileId parent_id = co_await AddDirectory("/show/parent");
-    for (int index = 0; index < 40; ++index) {
-      const std::string name = std::to_string(index);
-      co_await AddDirectory("/show/" + name);
-      co_await AddFile("/show/" + name + "/frame", "content");
-      co_await RemoveTree("/show/" + name + "/frame");
-      const auto change_directory = [&]() -> Task<> {
-        co_await Sleep(index * 100us);
-        Session& session = worker_.GetSession();
-        const Location location{project_id, name};
-        const Location destination{parent_id, name};
-        ExpectSuccess(co_await (index % 2 == 0 ? RemoveDirectory(session, kShell, location)
-                                               : Rename(session, kShell, location, destination, {})));
-      };
-      TaskGroup changes(client_.host);
-      changes.Spawn(change_directory());
-      EXPECT_THAT(co_await ListTrash("/show"), testing::Contains(testing::EndsWith("/" + name + "/frame")));
-      co_await changes.WaitForAll();
+    // The search lists these parents one after the other.
+    std::vector<FileId> parent_ids;
+    for (int index = 0; index < kDirectoryCount; ++index) {
+      const std::string path = fmt::format("/show/{}", index);
+      parent_ids.push_back(co_await AddDirectory(path));
+      co_await AddDirectory(path + "/shot");
+      co_await AddFile(path + "/shot/frame", "content");
+      co_await RemoveTree(path + "/shot/frame");
     }
+    co_await Sleep(5s);
+    const TimePoint start_time = client_.host.GetTime();
+    co_await ListTrash("/show");
+    const Duration search_duration = client_.host.GetTime() - start_time;
+    co_await Sleep(5s);
+    TaskGroup changes(client_.host);
+    for (int index = 0; index < kDirectoryCount; ++index) {
+      const Location destination{project_id, index % 4 == 0 ? fmt::format("moved{}", index) : ""};
+      changes.Spawn(change_directory({parent_ids[index], "shot"}, destination,
+                                     search_duration * index / kDirectoryCount));
+    }
+    std::vector<std::string> paths = co_await ListTrash("/show");
+    co_await changes.WaitForAll();
+    std::erase_if(paths, [](const std::string& path) { return path.ends_with("/shot"); });
+    EXPECT_THAT(paths, SizeIs(kDirectoryCount));
+    EXPECT_THAT(paths, testing::Each(testing::MatchesRegex("/show/([0-9]+/shot|moved[0-9]+)/frame")));
     EXPECT_GT(hooks_.branch_counts["directory changed during a search of the trash"], 0);
   };
   RunScenario(scenario());
