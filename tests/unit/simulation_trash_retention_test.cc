@@ -179,7 +179,9 @@ TEST_F(TwoSetRetentionTest, ItemOnASetThatWasDownHasItsFullTime) {
     worker_.Restart(CrashType::kProcess);
     const Location location{project_id, "frame"};
     ExpectSuccess(co_await Unlink(worker_.GetSession(), {}, location));
-    co_await Sleep(95s);
+    // The change starts a purge.
+    ExpectSuccess(co_await SetProject(session_, project_id, {.trash_seconds = 99}));
+    co_await Sleep(90s);
     EXPECT_THAT(co_await ListTrash(path), SizeIs(1));
   };
   RunScenario(scenario());
