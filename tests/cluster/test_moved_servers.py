@@ -55,7 +55,7 @@ def test_disk_of_a_member_follows_two_moves(start_cluster, is_adopted):
         cluster.control_server("kill", 2)
         run_on_cluster(cluster, "server", "replace", "--index", 2, "--address", f"{host}:{new_port}")
         if is_adopted:
-            run_on_cluster(cluster, "server", "adopt", "--index", 2)
+            run_on_cluster(cluster, "server", "adopt", "--index", 2, "--accept-data-loss")
         with cluster.kill_temporarily(1):
             cluster.control_server("start", 2)
             wait_until(lambda: get_status(cluster)["servers"][2]["state"] == "voting", "server 2 votes")

@@ -413,7 +413,7 @@ Task<Outcome<ListBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
     BlobPrefix prefix{.size = replica_.store.GetBlobSize(blob_key)};
     prefix.key = std::move(blob_key);
     // A part of a blob that cannot grow has no id. ListBlobRangesRequest shows it.
-    if (!IsValidBlobPrefix(prefix)) prefix.size = 0;
+    if (IsValidBlobKey(prefix.key) && prefix.size < GetBlobId(prefix.key).size) prefix.size = 0;
     prefixes.push_back(std::move(prefix));
   }
   co_await replica_.WaitUntilDurable();

@@ -174,7 +174,10 @@ Task<> LogWriter::WriteBatches() {
            (sealed_.front()->batch.GetHeader().ends_segment != 0 && !next_file_)) {
       co_await write_possible_.Wait();
     }
-    if (write_delay_ > Duration::zero()) co_await scheduler_.Sleep(write_delay_);
+    // The end of the checkpoint also ends the delay, for which every reply waits.
+    for (const TimePoint deadline = scheduler_.GetTime() + write_delay_;
+         write_delay_ > Duration::zero() && scheduler_.GetTime() < deadline;)
+      co_await write_possible_.Wait(deadline);
     co_await encoding.WaitForAll();
     if (failure_.HasFailed()) co_return;
     if (sealed_.size() > 1) encoding.Spawn(EncodeAhead(sealed_[1]));

@@ -37,7 +37,10 @@ class LogWriter {
   Task<> SealTail();
 
   // Back-pressure: waits this long before each write.
-  void SetWriteDelay(Duration delay) { write_delay_ = delay; }
+  void SetWriteDelay(Duration delay) {
+    if (std::exchange(write_delay_, delay) > Duration::zero() && delay == Duration::zero())
+      write_possible_.NotifyOne();
+  }
   // Starts no write until the task is cancelled.
   Task<> PauseWrites();
 
