@@ -18,6 +18,8 @@ MARKS_BY_LOAD = {
     "heavy": [pytest.mark.heavy_reproducer],
     "guest": [pytest.mark.heavy_reproducer, pytest.mark.skipif(
         "KERNEL_PACKAGE" not in os.environ, reason="no verdict: it needs a guest kernel in KERNEL_PACKAGE")],
+    "upgrade": [pytest.mark.reproducer, pytest.mark.skipif(
+        "MENDFS_PREVIOUS" not in os.environ, reason="no verdict: it needs release 0.3.0 in MENDFS_PREVIOUS")],
 }
 # The end of these namespaces removes all processes, mounts and firewall rules, even after a timeout. The
 # shell remains as process 1, which reaps the orphans.
