@@ -11,7 +11,7 @@ Invariant: after exit status 0, the destination has every name of the source, re
 | `put -a` called files with lost data unchanged. | It compared only the inode. | Unless a member of the set holds all blobs, it reads the file first. | One status request for each set in 10 s. On a set that misses data, every unchanged file is read. |
 | Two names stayed linked after the source had separated them. | Each name was compared by itself. | A destination with several links is kept for one source file only. | 32 bytes of memory for each such destination. |
 | Interrupted runs left `.mendfs-*` names. | No later run knew the random names. | A run removes those that the source lacks. Derived names were rejected: two concurrent copies could publish each other's incomplete file. | `put -a` lists each directory whose time has changed. |
-| The documented import deleted files below a link that had become a directory. | `rsync --ignore-existing` kept the link, and followed it. | The step is `rsync -aH --delete`, and a last `put -a` follows it. | None. |
+| The documented import deleted files below a link that had become a directory. | `rsync --ignore-existing` kept the link, and followed it. | The step is `rsync -aHAS --delete`, and a last `put -a` follows it. | None. |
 
 Three errors had neighbouring causes:
 

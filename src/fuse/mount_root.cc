@@ -20,6 +20,24 @@ Task<Result<FileId>> FindDirectoryId(Session& session, std::string path) {
   co_return entry.file_id;
 }
 
+// Whether the names by which the kernel has reached the directory still lead to it.
+Task<bool> HasPathFromMountRoot(const Request& request, NodeId node_id) {
+  const NodeTable& nodes = request.adapter.nodes;
+  std::vector<std::pair<Location, FileId>> components;
+  for (absl::flat_hash_set<NodeId> visited_ids; node_id != kRootNodeId;) {
+    const std::optional<NodeLocation> location = nodes.FindDirectoryLocation(node_id);
+    if (!location || !visited_ids.insert(node_id).second) co_return false;
+    components.push_back(
+        {{nodes.GetFileId(location->parent_id), nodes.GetDirectoryName(node_id)}, nodes.GetFileId(node_id)});
+    node_id = location->parent_id;
+  }
+  for (const auto& [location, directory_id] : components) {
+    const Result<DirectoryEntry> entry = co_await LookUpEntry(request.session, {}, location);
+    if (!entry || entry->file_id != directory_id) co_return false;
+  }
+  co_return true;
+}
+
 }  // namespace
 
 Task<Result<>> ResolveMountRoot(Adapter& adapter) {
@@ -56,7 +74,8 @@ Task<bool> HasLeftMountRoot(const Request& request, NodeId directory_node_id) {
     if (inode == nullptr) co_return false;
     directory_id = inode->parent_id;
   }
-  co_return directory_id == kRootId;
+  // A parent id follows only after the commit of a move.
+  co_return directory_id == kRootId && !co_await HasPathFromMountRoot(request, directory_node_id);
 }
 
 }  // namespace mendfs::fuse

@@ -122,10 +122,8 @@ Task<Result<std::vector<MergedPage>>> MergePages(Session& session, const Key& ke
 
 // A project's usage is exact only once the holes in pages are merged.
 bool NeedsMerge(const Inode& inode) {
-  const ExtentMap& map = inode.extent_map;
-  return map.edits.size() >= kMergeEditCount ||
-         (inode.project_id != 0 && !map.pages.empty() &&
-          std::ranges::any_of(map.edits, [](const Extent& edit) { return !edit.blob; }));
+  return inode.extent_map.edits.size() >= kMergeEditCount ||
+         (inode.project_id != 0 && HasUnmergedHoles(inode.extent_map));
 }
 
 // Writers only append edits or extend the last one, so they do not conflict with a merge of the earlier ones.
@@ -160,14 +158,6 @@ Task<Result<>> MergeEdits(Session& session, FileId file_id) {
       }));
 }
 
-// Does nothing if this session is merging the file already.
-Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
-  if (!session.merging_files.insert(file_id).second) co_return {};
-  Result<> result = co_await MergeEdits(session, file_id);
-  session.merging_files.erase(file_id);
-  co_return result;
-}
-
 // A merge that is running omits a new hole. The delay lets a series of holes share a merge.
 Task<> MergeHoles(Session& session, FileId file_id) {
   if (!session.files_with_new_holes.insert(file_id).second) co_return;
@@ -197,6 +187,18 @@ bool TryExtendEdit(Proposal& proposal, Extent& edit, uint64_t offset, const Buff
 }
 
 }  // namespace
+
+// Does nothing if this session is merging the file already.
+Task<Result<>> MergeEditsOnce(Session& session, FileId file_id) {
+  if (!session.merging_files.insert(file_id).second) co_return {};
+  Result<> result = co_await MergeEdits(session, file_id);
+  session.merging_files.erase(file_id);
+  co_return result;
+}
+
+bool HasUnmergedHoles(const ExtentMap& map) {
+  return !map.pages.empty() && std::ranges::any_of(map.edits, [](const Extent& edit) { return !edit.blob; });
+}
 
 Task<Result<>> EditFile(Session& session, FileId file_id,
                         absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence,

@@ -11,6 +11,11 @@ Task<Result<>> EditFile(Session& session, FileId file_id,
                         absl::FunctionRef<Result<>(Proposal&, const Inode&)> mutator, LockFence fence = {},
                         std::shared_ptr<CompletionSignal> reservation = {});
 
+// Merges the edits if they are many, or if they make the usage of the file's project inexact.
+Task<Result<>> MergeEditsOnce(Session& session, FileId file_id);
+// Whether such a merge is due in a project.
+bool HasUnmergedHoles(const ExtentMap& map);
+
 // Fails with EFBIG if the file is too fragmented to take more data.
 Result<> CheckExtentLimit(const Inode& inode);
 // Extends the file if needed, and the last edit if possible. REQUIRES: 1 byte to kMaxAtomicBytes.

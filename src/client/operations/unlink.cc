@@ -9,8 +9,7 @@ namespace mendfs {
 namespace {
 
 Task<Result<>> RemoveName(Session& session, const Credentials& credentials, const Location& location,
-                          bool is_directory, bool settles_link_count,
-                          std::function<bool()> precondition = {}) {
+                          bool is_directory, bool settles_link_count, std::function<bool()> precondition) {
   const TimePoint read_time = session.scheduler.GetTime();
   CO_ASSIGN_OR_RETURN(const InodePointer directory, co_await OpenParent(session, credentials, location));
   if (IsDotName(location.name)) {
@@ -49,7 +48,12 @@ Task<Result<>> UnlinkIf(Session& session, const Credentials& credentials, const 
 }
 
 Task<Result<>> RemoveDirectory(Session& session, const Credentials& credentials, const Location& location) {
-  return RemoveName(session, credentials, location, true, true);
+  return RemoveDirectoryIf(session, credentials, location, {});
+}
+
+Task<Result<>> RemoveDirectoryIf(Session& session, const Credentials& credentials, const Location& location,
+                                 std::function<bool()> precondition) {
+  return RemoveName(session, credentials, location, true, true, std::move(precondition));
 }
 
 }  // namespace mendfs

@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/data/extent_edits.h"
 #include "client/directory/read_directory.h"
 #include "client/projects/membership.h"
 #include "client/projects/settings.h"
@@ -73,7 +74,9 @@ class TreeLabeler {
   Task<Result<>> AddFile(FileId file_id, Key entry_key) {
     std::optional<Link> link;
     bool needs_link = false;
+    bool has_unmerged_holes = false;
     const auto label = [&](Proposal& proposal, const Inode& inode) -> Result<> {
+      has_unmerged_holes = project_id_ != 0 && HasUnmergedHoles(inode.extent_map);
       if (inode.project_id == project_id_ && inode.foreign_links.empty()) return {};
       needs_link = inode.CountNames() > 1 && !link;
       if (needs_link) return {};
@@ -90,6 +93,8 @@ class TreeLabeler {
                                    : LabelFile(session_, file_id, project_id_));
     }
     if (!HasErrorCode(result, ESTALE)) CO_RETURN_IF_ERROR(result);
+    // After a failure, the usage only has an upper bound of the file.
+    if (has_unmerged_holes) std::ignore = co_await MergeEditsOnce(session_, file_id);
     if (count_file_) count_file_();
     co_return {};
   }

@@ -24,8 +24,13 @@ Task<Result<FileId>> FindEnclosingProject(Session& session, FileId directory_id)
   co_return MakeError(ECANCELED, "the ancestors of directory {} moved while they were read", directory_id);
 }
 
+bool HasNameInProject(const Inode& inode, FileId project_id) {
+  return inode.project_id == project_id ||
+         (project_id != 0 && std::ranges::count(inode.foreign_links, project_id, &LinkLabel::project_id) > 0);
+}
+
 void SetLabel(Session& session, Proposal& proposal, FileId project_id) {
-  if (proposal.GetValue().FindInode()->project_id == project_id) return;
+  if (HasNameInProject(*proposal.GetValue().FindInode(), project_id)) return;
   Inode& inode = ModifyInode(proposal);
   inode.project_id = project_id;
   inode.project_clock = session.cluster.clock.Tick();
@@ -48,9 +53,9 @@ void SetLabelOfLink(Session& session, Proposal& proposal, OperationId link_id, F
   labels[link_id] = project_id;
   // A name outside all projects does not take the file out of the project of another name.
   const auto labeled = std::ranges::find_if(labels, [](const auto& label) { return label.second != 0; });
-  SetLabel(session, proposal, project_id != 0 || labeled == labels.end() ? project_id : labeled->second);
   Inode& changed = ModifyInode(proposal);
   changed.foreign_links.clear();
+  SetLabel(session, proposal, project_id != 0 || labeled == labels.end() ? project_id : labeled->second);
   for (const auto& [id, label] : labels) {
     if (label != changed.project_id) changed.foreign_links.push_back({id, label});
   }

@@ -17,7 +17,9 @@ struct LabeledDirectory {
 // while a project is being created or removed.
 Task<Result<FileId>> FindEnclosingProject(Session& session, FileId directory_id);
 
-// Does nothing if the inode has that label.
+// By its label, or by that of a name from before that project was set.
+bool HasNameInProject(const Inode& inode, FileId project_id);
+// Does nothing if HasNameInProject.
 void SetLabel(Session& session, Proposal& proposal, FileId project_id);
 // The same for one name of the file, and records the projects of its other names.
 void SetLabelOfLink(Session& session, Proposal& proposal, OperationId link_id, FileId project_id);

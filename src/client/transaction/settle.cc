@@ -113,7 +113,7 @@ Task<Result<>> ResolveGuardIntent(Session& session, const Key& guard_key, const 
 
 // A file with several names may have the label of another one.
 bool HasOtherLabel(const Inode& inode, const Receipt& receipt) {
-  return inode.project_id != receipt.project_id && !S_ISDIR(inode.mode) &&
+  return !HasNameInProject(inode, receipt.project_id) && !S_ISDIR(inode.mode) &&
          (receipt.project_id != 0 || inode.CountNames() == 1) &&
          std::ranges::any_of(receipt.intent_keys,
                              [](const Key& key) { return GetKind(key) == KeyKind::kEntry; }) &&
@@ -162,11 +162,12 @@ Task<Result<>> UpdateRenamedFile(Session& session, const Receipt& receipt, FileI
         if (has_other_label != nullptr) *has_other_label |= HasOtherLabel(*inode, receipt);
         if (receipt.id.clock > inode->change_clock || receipt.time > inode->change_time)
           AdvanceChangeTime(session, proposal.Modify().GetOrCreate<Inode>(), receipt);
-        if (receipt.project_id != 0 && receipt.project_id != inode->project_id &&
+        if (receipt.project_id != 0 && !HasNameInProject(*inode, receipt.project_id) &&
             receipt.id.clock > inode->project_clock && IsEnabled(SafetyRule::kRenameLabelsFile)) {
           auto& labeled = proposal.Modify().GetOrCreate<Inode>();
           labeled.project_id = receipt.project_id;
           labeled.project_clock = receipt.id.clock;
+          labeled.foreign_links.clear();
         }
         if (receipt.move_sequence > inode->move_sequence) {
           auto& moved = proposal.Modify().GetOrCreate<Inode>();

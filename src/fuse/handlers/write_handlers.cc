@@ -192,11 +192,22 @@ Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, W
   co_return {};
 }
 
+// For the first write of a descriptor to a file that has lost a buffered write.
+Task<Result<>> RewriteAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
+                               Buffer bytes) {
+  const std::shared_ptr<BufferedWriter> writer = request.adapter.open_files.Get(info->fh).writer;
+  CO_RETURN_IF_ERROR(co_await WriteAndReply(request, node_id, info, target, std::move(bytes)));
+  writer->follows_failure = false;
+  request.adapter.write_buffer.ForgetFailure(writer->file_id);
+  co_return {};
+}
+
 Task<Result<>> StartWrite(Request& request, NodeId node_id, FileInfo info, WriteTarget target, Buffer bytes) {
-  const std::shared_ptr<BufferedWriter>& writer = request.adapter.open_files.Get(info->fh).writer;
-  if (writer != nullptr && std::exchange(writer->follows_failure, false))
-    request.adapter.write_buffer.ForgetFailure(writer->file_id);
   const auto write = MayBufferWrite(request, node_id, info) ? BufferAndReply : WriteAndReply;
+  const std::shared_ptr<BufferedWriter>& writer = request.adapter.open_files.Get(info->fh).writer;
+  // An append leaves the lost bytes out.
+  if (writer != nullptr && writer->follows_failure && !target.is_append)
+    return RewriteAndReply(request, node_id, info, target, std::move(bytes));
   return write(request, node_id, info, target, std::move(bytes));
 }
 

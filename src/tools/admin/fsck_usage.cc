@@ -1,6 +1,7 @@
 #include "tools/admin/fsck_usage.h"
 
 #include "base/task_group.h"
+#include "protocol/assigned_numbers.h"
 #include "protocol/projects.h"
 #include "protocol/usage.h"
 #include "rpc/call.h"
@@ -10,6 +11,7 @@ namespace {
 
 // A restarted server first scans its inodes.
 constexpr Duration kMaxCountingTime = 30min;
+constexpr FeatureLevel kExactUsageLevel = kNextFeatureLevel;
 
 std::string FormatUsageCounts(const UsageCounts& counts) {
   return fmt::format("{} bytes, {} files, {} directories, and {} bytes in {} files in the trash",
@@ -79,7 +81,12 @@ Task<Result<>> UsageChecker::CheckReplica(ReplicaSet& set, size_t replica_index,
     for (const auto& [user_id, counts] : project.counts_by_set[set.GetIndex()])
       pairs[{project_id, user_id}].second = counts;
   }
-  for (const auto& [owner, counts] : pairs) {
+  // A server of an earlier release counts holes.
+  const bool compares_bytes = set.GetCluster().IsFeatureLevelUsable(kExactUsageLevel);
+  for (auto& [owner, counts] : pairs) {
+    for (const auto member : {&UsageCounts::used_bytes, &UsageCounts::trash_bytes}) {
+      if (!compares_bytes) counts.first.*member = std::min(counts.first.*member, counts.second.*member);
+    }
     if (counts.first == counts.second) continue;
     findings.Add(
         MakeInodeKey(owner.first), projects_[owner.first].state_hash,

@@ -58,7 +58,7 @@ Task<Result<>> MovePath(FileClient& client, const MoveArguments& arguments) {
                             arguments.keeps_existing ? RenameMode::kNoReplace : RenameMode::kReplace);
 }
 
-// Sends no unlink below a directory that has been moved out of the tree.
+// Sends no removal below a directory that has been moved out of the tree.
 class TreeRemoval {
  public:
   explicit TreeRemoval(FileClient& client) : client_(client) {}
@@ -70,7 +70,7 @@ class TreeRemoval {
     path_.pop_back();
     if (HasErrorCode(result, ESTALE)) co_return MakeError(ENOENT, "the directory has been removed");
     CO_RETURN_IF_ERROR(result);
-    co_return co_await RemoveDirectory(client_.session, client_.credentials, location);
+    co_return co_await RemoveBelowPath(location, path_.size(), RemoveDirectoryIf);
   }
 
  private:
@@ -113,20 +113,24 @@ class TreeRemoval {
   }
 
   // Fails with EAGAIN if the path may have changed since its check.
-  Task<Result<>> UnlinkBelowPath(const Location& location, size_t depth) {
+  Task<Result<>> AttemptRemoval(const Location& location, size_t depth, decltype(&UnlinkIf) remove_if) {
     Session& session = client_.session;
     const TimePoint check_time = session.scheduler.GetTime();
     CO_ASSIGN_OR_RETURN(const std::vector<LeasedName> names, co_await LeasePath(depth));
     const bool is_leased = names.size() == std::min(depth, kMaxLeasedDepth);
-    co_return co_await UnlinkIf(session, client_.credentials, location, [&] {
+    co_return co_await remove_if(session, client_.credentials, location, [&] {
       return AreUnchanged(names) &&
              (is_leased || depth > kMaxLeasedDepth || !IsDirectoryReadOutdated(session, check_time));
     });
   }
 
+  Task<Result<>> RemoveBelowPath(const Location& location, size_t depth, decltype(&UnlinkIf) remove_if) {
+    co_return co_await RetryWhile(client_.session.cluster, EAGAIN,
+                                  [&] { return AttemptRemoval(location, depth, remove_if); });
+  }
+
   Task<Result<>> RemoveListedFile(Location location, size_t depth) {
-    const Result<> result = co_await RetryWhile(client_.session.cluster, EAGAIN,
-                                                [&] { return UnlinkBelowPath(location, depth); });
+    const Result<> result = co_await RemoveBelowPath(location, depth, UnlinkIf);
     ++client_.file_count;
     co_return HasErrorCode(result, ENOENT) ? Result<>() : AddPath(location.name, result);
   }

@@ -120,6 +120,9 @@ class DirectoryDownload final : public DirectoryCopy {
     absent_names_.insert(names.begin(), names.end());
     ASSIGN_OR_RETURN(previous_removed_names_, ReadRemovedNames(destination_));
     has_new_access_ = !current.HasSameAccess(source_);
+    // The list must stay valid if the run ends between the changes of the two owners.
+    if (has_new_access_ && !previous_removed_names_.empty() && credentials.user_id == 0)
+      RETURN_IF_ERROR(WriteRemovedNames(destination_, FileMetadata{}, previous_removed_names_));
     // The caller may be able to fill a directory of another user. Finish reports the failure.
     if (!current.HasSameAccess(writable)) std::ignore = WriteLocalMetadata(destination_, current, writable);
     return {};
@@ -142,7 +145,11 @@ class DirectoryDownload final : public DirectoryCopy {
         names[name] = previous != previous_removed_names_.end() ? previous->second : now;
       }
     }
-    if (names == previous_removed_names_ && !has_new_access_) return {};
+    if (names == previous_removed_names_) {
+      if (names.empty()) return {};
+      ASSIGN_OR_RETURN(const std::optional<struct stat> list, destination_.FindEntry(kRemovedNamesFile));
+      if (list && (list->st_mode & ALLPERMS) != 0 && !has_new_access_) return {};
+    }
     return WriteRemovedNames(destination_, source_, names);
   }
 
@@ -217,9 +224,11 @@ class DirectoryDownload final : public DirectoryCopy {
   std::set<std::string> absent_names_;
 };
 
-Task<Result<>> FinishDownload(FileClient& client, ArchiveState& state) {
-  const Result<> synced =
-      co_await client.RunBlocking([&] { return state.destination_sync.SyncFileSystems(); });
+Task<Result<>> FinishDownload(FileClient& client, ArchiveState& state, const LocalLocation& destination) {
+  const Result<> synced = co_await client.RunBlocking([&]() -> Result<> {
+    RETURN_IF_ERROR(UnlistRemovedPath(destination));
+    return state.destination_sync.SyncFileSystems();
+  });
   if (!synced) state.ReportFailure(synced.error());
   co_return state.PrintSummary();
 }
@@ -243,7 +252,7 @@ Task<Result<>> DownloadArchive(FileClient& client, std::string source, std::file
         const std::unique_ptr<DirectoryCopy> directory,
         co_await DirectoryDownload::Open(client, state, entry.file_id, source, location, nullptr));
     CO_RETURN_IF_ERROR(co_await CopyTree(client, state, *directory));
-    co_return co_await FinishDownload(client, state);
+    co_return co_await FinishDownload(client, state, location);
   }
   if (!destination.has_filename() && location.directory.GetPath() != destination)
     co_return tl::unexpected(AddPath(destination, Error{ENOENT}));
@@ -256,7 +265,7 @@ Task<Result<>> DownloadArchive(FileClient& client, std::string source, std::file
   CO_ASSIGN_OR_RETURN(const CopyAction action,
                       AddPath(source, co_await DownloadFile(client, state, entry.file_id, inode, target)));
   state.CountFile(action);
-  co_return co_await FinishDownload(client, state);
+  co_return co_await FinishDownload(client, state, location);
 }
 
 }  // namespace mendfs

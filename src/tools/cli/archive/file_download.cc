@@ -49,7 +49,7 @@ class FileDownload {
 
   Task<Result<CopiedFile>> CopyFirstName() {
     CopiedFile copy{state_.hard_links.ChooseAction(metadata_, existing_, client_.credentials), 0,
-                    target_.path};
+                    target_.path, target_.location.directory.GetStatus().st_dev};
     if (copy.action == CopyAction::kCopy || !existing_) {
       CO_ASSIGN_OR_RETURN(copy.file_id,
                           co_await (S_ISREG(inode_->mode) ? CopyRegularFile() : CopySpecialFile()));
@@ -64,6 +64,8 @@ class FileDownload {
   }
 
   Task<Result<CopyAction>> LinkFurtherName(const CopiedFile& first_copy) {
+    if (target_.location.directory.GetStatus().st_dev != first_copy.file_system_id)
+      co_return MakeError(EXDEV);
     if (existing_ && existing_->attributes.file_id == first_copy.file_id) co_return CopyAction::kSkip;
     co_return co_await client_.RunBlocking([&]() -> Result<CopyAction> {
       LocalFile file = target_.top_directory;

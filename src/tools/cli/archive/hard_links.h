@@ -22,6 +22,7 @@ struct CopiedFile {
   CopyAction action = CopyAction::kSkip;
   uint64_t file_id = 0;
   std::string path;  // For `get -a`: relative to the destination's top directory.
+  uint64_t file_system_id = 0;
 };
 
 // It is thread-safe.

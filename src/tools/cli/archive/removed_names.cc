@@ -7,7 +7,6 @@
 #include "protocol/stored_acl.h"
 #include "tools/cli/archive/local_metadata.h"
 #include "tools/cli/file_client.h"
-#include "tools/cli/local_destination.h"
 
 namespace mendfs {
 
@@ -48,6 +47,21 @@ Result<> WriteRemovedNames(const LocalFile& directory, const FileMetadata& direc
   RETURN_IF_ERROR(output->GetFile().Write(content));
   RETURN_IF_ERROR(WriteLocalMetadata(output->GetFile(), {}, metadata));
   return output->Commit();
+}
+
+Result<> UnlistRemovedPath(const LocalLocation& location) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::read_symlink(location.directory.GetDescriptorPath(), error);
+  if (location.name != ".") path /= location.name;
+  for (; path.has_relative_path(); path = path.parent_path()) {
+    const Result<LocalFile> directory = LocalFile::OpenArgument(path.parent_path(), O_PATH | O_DIRECTORY);
+    RemovedNames names = directory.and_then(ReadRemovedNames).value_or(RemovedNames());
+    if (names.erase(path.filename()) == 0) continue;
+    ASSIGN_OR_RETURN(const FileMetadata metadata, ReadLocalMetadata(*directory));
+    RETURN_IF_ERROR(WriteRemovedNames(*directory, metadata, names));
+    RETURN_IF_ERROR(WriteLocalMetadata(*directory, metadata, metadata));  // Restores its time.
+  }
+  return {};
 }
 
 }  // namespace mendfs

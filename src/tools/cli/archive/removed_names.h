@@ -6,7 +6,7 @@
 #include <string>
 
 #include "tools/cli/archive/file_metadata.h"
-#include "tools/cli/local_file.h"
+#include "tools/cli/local_destination.h"
 
 namespace mendfs {
 
@@ -21,5 +21,8 @@ Result<RemovedNames> ReadRemovedNames(const LocalFile& directory);
 // Whoever can list the directory can read the file. Without names, it is removed.
 Result<> WriteRemovedNames(const LocalFile& directory, const FileMetadata& directory_metadata,
                            const RemovedNames& names);
+// For the copy of a part of an earlier backup. Takes `location` and its ancestors off the lists that the
+// caller can read.
+Result<> UnlistRemovedPath(const LocalLocation& location);
 
 }  // namespace mendfs
