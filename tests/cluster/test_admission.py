@@ -1,6 +1,7 @@
 """A server that cannot prove its log complete waits for its peers, or for `mendfs server replace`."""
 
 import errno
+import shutil
 import uuid
 
 import pytest
@@ -200,3 +201,15 @@ def test_holder_restores_a_write_after_a_rollback_beside_a_skipped_witness(clust
     assert read_frame(frame) == b"new"
     run_on_cluster(cluster, "repair")
     wait_until(lambda: "rolled back" not in str(get_status(cluster)["notes"]), "the end of the report")
+
+
+def test_server_reports_a_disk_that_is_not_mounted(cluster):
+    directory, table = cluster.get_server_directory(1), cluster.directory / "fstab"
+    cluster.control_server("kill", 1)
+    shutil.rmtree(directory / "mendfs-store")
+    table.write_text(f"LABEL=absent {directory} ext4 nofail 0 2\n")
+    script = 'mount --bind "$0" /etc/fstab && exec "$@"'
+    cluster.control_server("start", 1, command_prefix=["unshare", "--mount", "sh", "-c", script, table])
+    wait_until(lambda: "its disk is dead" in str(get_status(cluster)["problems"]), "the dead disk")
+    assert not (directory / "mendfs-store").exists()
+    cluster.control_server("kill", 1)

@@ -75,7 +75,7 @@ Task<> FaultSchedule::RebootServer(size_t server_index) {
   const Duration end_time =
       simulation_.GetTrueTime() + DrawUniformDuration(random_, kMinRebootDuration, kMaxRebootDuration);
   fault_times_.insert(end_time);
-  const bool is_clean = !failures_[server_index] && random_.DrawChance(0.5);
+  const bool is_clean = !failures_[server_index] && random_.DrawChance(intervals_.clean_reboot_probability);
   const bool loses_writes = server_index < member_count_ && !failures_[server_index] &&
                             !IsNearDiskFailure() && random_.DrawChance(kLostWritesProbability);
   RecordFault(is_clean ? "clean reboot" : "power cycle", server_index);

@@ -20,6 +20,7 @@ struct FaultIntervals {
   // One stored bit of the cluster is inverted. A run has few blobs, so a higher rate would hit all copies of
   // one.
   Duration bit_rot = std::chrono::days(1);
+  double clean_reboot_probability = 0.5;  // The other reboots are power cuts.
 };
 
 class FaultSchedule {

@@ -64,6 +64,8 @@ class Month {
   Task<> Run(Result<>& verdict) {
     verdict = co_await PublishThroughFaults();
     if (verdict) verdict = co_await CheckFinalState();
+    if (verdict && options_.intervals.clean_reboot_probability == 1 && command_count_ > 0)
+      verdict = MakeError(EAGAIN, "an operator was needed without a power cut");
   }
 
   void PrintReport() const {
@@ -158,6 +160,9 @@ int RunCommand(int argument_count, char** arguments) {
   add_seconds_option("--disk-failure-interval", options.intervals.disk_failure, "Of the whole cluster");
   add_seconds_option("--operator-reaction-time", options.operator_reaction_time,
                      "Until `server replace` ends a wait for a silent server");
+  app.add_flag_callback(
+      "--no-power-cuts", [&options] { options.intervals.clean_reboot_probability = 1; },
+      "Make every reboot a shutdown, and fail if an operator is needed");
   app.add_flag("--log", is_logging, "Print the faults and the servers' log");
   CLI11_PARSE(app, argument_count, arguments);
 

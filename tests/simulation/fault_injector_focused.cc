@@ -142,7 +142,6 @@ Task<> FaultInjector::ReplaceMachine(size_t server_index) {
   while (true) {
     const Result<HealSummary> summary = co_await FetchHealSummary(administrator_.GetSession());
     if (summary && summary->servers[server_index].IsVoting()) co_return;
-    co_await SkipIfAwaited(server_index);
     co_await WaitForFaultDuration();
   }
 }

@@ -377,7 +377,14 @@ Task<Outcome<AddressState>> Server::Handle(const Caller& /*caller*/, const Conne
     co_return AddressState::kAbandoned;
   ServerConnection server(heal_context_.GetPeers().GetCluster(), request.server_index, request.address);
   const Result<ServerStatus> status = co_await server.Call(StatusRequest{}, replica_.timing.round_timeout);
-  co_return status ? AddressState::kReachable : AddressState::kUnreachable;
+  if (!status) co_return AddressState::kUnreachable;
+  // The sender is no member, so a member's answer comes from another machine with its index.
+  const auto is_member = [&](const Member& member) {
+    return member.server_index == request.server_index && member.id == status->member_id;
+  };
+  co_return std::ranges::any_of(replica_.identity.GetMetadata().membership.members, is_member)
+      ? AddressState::kUnreachable
+      : AddressState::kReachable;
 }
 
 Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const RecordMoveRequest& request) {

@@ -29,7 +29,12 @@ Result<> SaveChangedConfig(const Config& config, const std::filesystem::path& pa
 
 Result<> RunServerAddition(const SetArguments& arguments, bool are_spares) {
   ASSIGN_OR_RETURN(const auto client, CommandClient::Connect(arguments.config_path));
-  ASSIGN_OR_RETURN(std::vector<AddedServer> servers, ParseServerArguments(client->config, arguments.servers));
+  // Bad arguments need no cluster. The default failure domains then also follow the added servers.
+  RETURN_IF_ERROR(ParseServerArguments(client->config, arguments.servers));
+  RETURN_IF_ERROR(client->loop.RunUntilComplete(RefreshLayout(client->session)));
+  Config extended = client->config;
+  RETURN_IF_ERROR(ApplyLayout(extended, client->session.cluster.map.encoded_layout));
+  ASSIGN_OR_RETURN(std::vector<AddedServer> servers, ParseServerArguments(extended, arguments.servers));
   if (!are_spares) {
     ASSIGN_OR_RETURN(servers, AssignReplicaSets(servers));
   }

@@ -1,0 +1,21 @@
+# Commands gave up acknowledged writes, and one wait had no end
+
+**Found by** independent model-run tests of the admitted bugs and of reboots.
+
+**Symptom.** After a disk had lost a write whose other holder was down, `server replace` and `server adopt` exited with 0, and reads returned old content. A replaced holder erased the only copy 20 ms after its start.
+After a power cut during a takeover, `server replace` refused to end the wait that `status` told the operator to end.
+
+**Cause.** The skip was only in memory. `adopt` trusted any log. The command demanded that both peers had voted before, although a learner waits too.
+
+**Fix.** A server erases its store only if its set has never voted without it, or has all of its records.
+
+- The skip needs `--accept-data-loss`. No test of the state can replace the flag, because [the harmful run equals a harmless one](../admission.md#what-no-algorithm-can-detect).
+- Both peers store the skipped member's id and report it, and a joining server copies the list. A retired server that finds its id there compares its records with a quorum's. While it has a newer one, it neither erases nor rejoins, and `status` says so.
+- A key that the set lacks counts only if some peer was not known to hold it. It may also have been deleted since, so the comparison errs towards keeping the store.
+- `server adopt` leaves a log that does not end at a shutdown unproven, so it needs both peers. `--accept-data-loss` gives the earlier behaviour. The command always says what an old copy gives up.
+- A learner that waits for the server counts as a peer.
+
+**Rejected.** Handing the versions over could revive a deleted name whose tombstone is gone. The recovery counts would have shown a skip without a new field, but every power cut raises them, so ordinary retired servers would have been kept.
+
+**Test.** `commands_give_up_writes_without_flag.py`, `wait_cannot_be_ended_during_replacement.py` (which gained the flag), and the two `WitnessTest.ASkippedServer` tests.
+**Cost.** One full scan by a skipped server. The list of skipped ids never shrinks, and has 4 bytes for each skip.
