@@ -67,7 +67,11 @@ class Run final : public TestHooks {
 
   ~Run() override { test_hooks = nullptr; }
 
-  bool IsDisabled(SafetyRule rule) const override { return rule == options_.disabled_rule; }
+  // The faults may destroy a disk before the first vote, so the stores stand for those of sets that have
+  // formed, and no fault formats one. simulation_witness_test.cc tests the formation.
+  bool IsDisabled(SafetyRule rule) const override {
+    return rule == options_.disabled_rule || rule == SafetyRule::kFirstVoteNeedsBothPeers;
+  }
 
   // A fault right after a rare branch reaches the branches that are rarer still.
   void CountBranch(std::string_view name) override {
