@@ -121,17 +121,19 @@ void PageLeases::MarkEnding(Lease& lease) {
 Task<bool> PageLeases::WaitUntilJoinable(FileId file_id, TimePoint deadline) {
   while (true) {
     const auto found = leases_.find(file_id);
-    const LeasePointer lease = found != leases_.end() ? found->second : nullptr;
-    if (lease == nullptr) {
+    Signal* progress = &lease_erased_;
+    if (found == leases_.end()) {
       // The margin is for the leases that are ending.
       if (leases_.size() <= max_lease_count_ + max_lease_count_ / 8) co_return true;
     } else {
-      EndLeaseIfMoved(*lease);
-      if (!lease->is_ending || (lease->delay_count > 0 && !lease->is_invalidating)) co_return true;
-      if (!std::exchange(lease->is_awaited, true)) lease->changed.NotifyAll();
+      Lease& lease = *found->second;
+      EndLeaseIfMoved(lease);
+      if (!lease.is_ending || (lease.delay_count > 0 && !lease.is_invalidating)) co_return true;
+      if (!std::exchange(lease.is_awaited, true)) lease.changed.NotifyAll();
+      progress = &lease.changed;  // It is notified before the lease is destroyed.
     }
     if (scheduler_.GetTime() >= deadline) co_return false;
-    co_await (lease != nullptr ? lease->changed : lease_erased_).Wait(deadline);
+    co_await progress->Wait(deadline);
   }
 }
 

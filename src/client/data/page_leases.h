@@ -125,7 +125,7 @@ class PageLeases {
     bool is_invalidating = false;
     bool is_awaited = false;  // A change or a read waits for its end.
     bool has_started_invalidation = false;
-    std::list<FileId>::iterator read_position{};  // In `read_order_`, unless `is_ending`.
+    std::list<FileId>::iterator read_position;  // In `read_order_`, unless `is_ending`.
   };
 
   // Of one call of ReadUnderLease.

@@ -62,6 +62,7 @@ Task<Result<>> CheckLocksOfPages(Adapter& adapter, NodeId node_id, ContentVersio
   };
   std::vector<LockGuard> guards;
   const LockFence fence = adapter.session.file_locks.MakeFileFence(file_id, is_exempt);
+  guards.reserve(fence.grants.size());
   for (const std::shared_ptr<LockGrant>& grant : fence.grants) guards.push_back({file_id, grant});
   return CheckLockGuards(adapter, std::move(guards));
 }

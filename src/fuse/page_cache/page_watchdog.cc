@@ -83,9 +83,10 @@ bool PageWatchdog::SplitBlockedInvalidations() {
     blocked_calls_.push_back(invalidation.call);
     const uint64_t step = (blocked.page_count + kSplitCount - 1) / kSplitCount;
     std::vector<PageRange> parts;
-    for (uint64_t index = 0; index < blocked.page_count && blocked.page_count > 1; index += step)
+    for (uint64_t index = 0; index < blocked.page_count && blocked.page_count > 1; index += step) {
       parts.push_back(
           {blocked.node_id, blocked.first_index + index, std::min(step, blocked.page_count - index)});
+    }
     StartInvalidations(parts, kSplitCount);
   }
   return !running_invalidations_.empty();
