@@ -52,9 +52,10 @@ Buffer FindPart(const BlobParts& parts, const BlobRange& range) {
 // Identifies the bytes of `range` by the pages and edits that overlap it, whose blobs are immutable.
 std::string EncodeSources(const ExtentMap& map, ByteRange range) {
   std::vector<Page> pages;
-  if (!map.pages.empty())
+  if (!map.pages.empty()) {
     pages.assign(map.pages.begin() + map.FindPage(range.begin),
                  map.pages.begin() + map.FindPage(range.end - 1) + 1);
+  }
   std::vector<Extent> edits;
   for (Extent edit : map.edits) {
     if (!edit.range.Overlaps(range)) continue;
