@@ -24,10 +24,10 @@ uint64_t AddClockDurations(uint64_t first, uint64_t second) {
 
 uint64_t ConvertWallTimeToUnsigned(WallTime time) { return std::clamp<WallTime>(time, 0, kMaxClock); }
 
-void AddToGap(const ClockGap& earlier, ClockGap& gap) {
-  gap.duration = AddClockDurations(gap.duration, earlier.duration);
-  gap.wall_surplus = AddClockDurations(gap.wall_surplus, earlier.wall_surplus);
-  gap.wall_deficit = AddClockDurations(gap.wall_deficit, earlier.wall_deficit);
+void AddToGap(const ClockGap& addend, ClockGap& total) {
+  total.duration = AddClockDurations(total.duration, addend.duration);
+  total.wall_surplus = AddClockDurations(total.wall_surplus, addend.wall_surplus);
+  total.wall_deficit = AddClockDurations(total.wall_deficit, addend.wall_deficit);
 }
 
 // The sum of the parts of `gaps` that follow `clock`.

@@ -45,7 +45,7 @@ struct ProjectModel {
     const auto rename = [&](std::string& name) {
       if (GetParentPath(name) == directory) name.replace(0, directory.size(), new_path);
     };
-    for (auto [name, file_id] : std::exchange(names, {})) {
+    for (const auto& [name, file_id] : std::exchange(names, {})) {
       std::string new_name = name;
       rename(new_name);
       names[new_name] = file_id;

@@ -69,6 +69,7 @@ Link AnnounceLink(Session& session, Proposal& proposal, const LinkRequest& reque
   Inode& inode = ModifyInode(proposal);
   Link link{request.file_id, session.proposer.MakeOperationId(), inode.mode & S_IFMT};
   const FileId project_id = request.directory->project_id;
+  const bool rejoins_project = request.is_restore && inode.project_id == 0 && inode.CountNames() > 0;
   if (request.removal != nullptr) {
     Removal removal = *request.removal;
     removal.is_last_name = inode.CountNames() == 1;
@@ -78,10 +79,11 @@ Link AnnounceLink(Session& session, Proposal& proposal, const LinkRequest& reque
     // The walk of a new project does not list its trash.
     if (inode.project_id == 0 || request.directory->project_clock > inode.project_clock)
       SetLabel(session, proposal, project_id);
-  } else if (project_id != 0 || inode.CountNames() == 0) {
+  } else if (!rejoins_project && (project_id != 0 || inode.CountNames() == 0)) {
     SetLabel(session, proposal, project_id);
   }
   inode.link_ids.push_back(link.id);
+  if (rejoins_project) SetLabelOfLink(session, proposal, link.id, project_id);
   inode.awaits_first_link = false;
   proposal.Modify().intent = Intent{link.id, request.entry_key};
   return link;

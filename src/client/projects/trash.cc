@@ -20,8 +20,10 @@ namespace {
 constexpr int kTrashNameCandidateCount = 64;
 constexpr size_t kMaxKeptLinkCount = 4096;
 constexpr size_t kMaxHostNameBytes = 255;
-// A file in a trash has about this many TrashPins, each of which stays for that part of the retention longer.
+// A TrashPin outlasts its first record by the lesser of these parts of the retention, and of the time since
+// the file's oldest link in the trash. That bounds the pins of a file to about 200.
 constexpr int kPinsPerRetention = 100;
+constexpr int kPinsPerLinkAge = 8;
 constexpr int kKeeperPingIntervalCount = 60;
 
 bool KeepsRemoval(const ProjectSettings& settings, bool is_replacement) {
@@ -200,9 +202,13 @@ Task<Result<>> AddPinnedRecord(Session& session, FileId trash_directory_id, cons
   CountBranch("trash item shares a pin");
   Removal pin = removal;
   pin.is_pin = true;
-  pin.clock += std::max(Duration(std::chrono::seconds(removal.trash_seconds)) / kPinsPerRetention,
-                        session.cluster.timing.lease_duration)
-                   .count();
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                      co_await session.reader.Read(MakeInodeKey(removal.file_id)));
+  Duration window = Duration(std::chrono::seconds(removal.trash_seconds)) / kPinsPerRetention;
+  if (const Inode* inode = snapshot->value.FindInode(); inode != nullptr && !inode->trash_link_ids.empty())
+    window =
+        std::min(window, session.cluster.clock.GetAge(inode->trash_link_ids.front().clock) / kPinsPerLinkAge);
+  pin.clock += std::max(window, session.cluster.timing.lease_duration).count();
   if (IsEnabled(SafetyRule::kTrashRecordNeedsPin)) {
     const Result<> result =
         co_await AddTrashLink(session, trash_directory_id, *pending.directory, pin, removal.clock);

@@ -15,11 +15,13 @@ namespace {
 constexpr size_t kMaxConcurrentTrashScans = 64;
 
 TrashItem MakeTrashItem(Location location, const Link& link, Removal removal) {
-  // An item of release 0.3.0 has only its session, which follows the clock in its name.
+  // An item of release 0.3.0 has only its session, which follows the clock in its name. Its creator is
+  // unknown, and a rollback journal is the one file that must not return in that doubt.
   if (removal.remover_id == 0) {
     const std::vector<std::string> parts = absl::StrSplit(location.name, '-');
     if (parts.size() > 1 && absl::SimpleHexAtoi(parts[1], &removal.remover_id))
-      removal.is_by_creator = removal.remover_id == removal.link_id.proposer;
+      removal.is_by_creator =
+          removal.remover_id == removal.link_id.proposer && removal.name.ends_with("-journal");
   }
   TrashItem item{std::move(location), link.file_id, link.type, std::move(removal)};
   item.time = item.removal.time;
@@ -37,10 +39,11 @@ TrashCursor::TrashCursor(Session& session, std::span<const FileId> trash_directo
                          Clock min_clock)
     : session_(session) {
   for (const FileId directory_id : trash_directory_ids) {
-    for (Key& key : MakeGuardKeys(directory_id))
+    for (Key& key : MakeGuardKeys(directory_id)) {
       shards_.push_back({.guard_key = std::move(key),
                          .next_name = FormatTrashNamePrefix(min_clock),
                          .page_size = page_size});
+    }
   }
 }
 

@@ -10,6 +10,7 @@
 #include "client/inodes.h"
 #include "client/projects/settings.h"
 #include "client/projects/trash_cursor.h"
+#include "rpc/call.h"
 
 namespace mendfs {
 namespace {
@@ -88,7 +89,7 @@ class SpacePurger {
   struct Candidate {
     Location location;
     FileId file_id = 0;
-    uint64_t byte_count = 0;  // 0 if the file has a name.
+    uint64_t byte_count = 0;  // 0 if the file has a name, or is open.
     size_t link_count = 0;
   };
 
@@ -101,6 +102,12 @@ class SpacePurger {
                         co_await session_.reader.Read(MakeInodeKey(candidate.file_id)));
     const Inode* inode = snapshot->value.FindInode();
     if (inode == nullptr || inode->CountNames() > 0) co_return {};
+    ReplicaSet& set = session_.cluster.GetSet(GetSetIndex(candidate.file_id));
+    Call call(set, CountOtherUsersRequest{.file_id = candidate.file_id});
+    if (!co_await call.GatherQuorum({.order = set.OrderVoters()}))
+      co_return MakeError(EAGAIN, "the servers have not said whether file {} is open", candidate.file_id);
+    if (std::ranges::any_of(call.replies, [](const auto& reply) { return reply && reply->client_count > 0; }))
+      co_return {};
     candidate.byte_count = inode->GetAllocatedBytes();
     candidate.link_count = inode->link_ids.size();
     co_return {};

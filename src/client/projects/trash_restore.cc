@@ -30,15 +30,14 @@ class TrashRestorer {
       : session_(session), credentials_(credentials), search_(search), options_(std::move(options)) {}
 
   Task<Result<RestoreCounts>> Run() {
-    std::vector<bool> is_intended(search_.matches.size());
+    verdicts_.is_intended.resize(search_.matches.size());
     if (!options_.restores_all) {
-      CO_ASSIGN_OR_RETURN(is_intended, co_await FindIntendedRemovals(session_, search_));
+      CO_ASSIGN_OR_RETURN(verdicts_, co_await FindIntendedRemovals(session_, search_, !options_.destination));
     }
-    PlanSteps(is_intended);
-    ReportOmissions(is_intended);
+    PlanSteps(verdicts_.is_intended);
     for (auto& [depth, steps] : steps_by_depth_) CO_RETURN_IF_ERROR(co_await RunSteps(steps));
-    is_last_attempt_ = true;
-    for (Step* step : deferred_steps_) CO_RETURN_IF_ERROR(co_await RestoreName({step, 1}));
+    CO_RETURN_IF_ERROR(co_await RunDeferredSteps());
+    ReportOmissions(verdicts_.is_intended);
     // A further run needs the items for the times of the directories.
     CO_RETURN_IF_ERROR(co_await VisitSteps(&TrashRestorer::RestoreTime));
     CO_RETURN_IF_ERROR(co_await VisitSteps(&TrashRestorer::EraseRestoredItem));
@@ -78,6 +77,27 @@ class TrashRestorer {
   };
 
   const TrashItem& GetItem(const TrashMatch& match) const { return search_.GetItem(match); }
+
+  size_t GetMatchIndex(const Step& step) const { return step.match - search_.matches.data(); }
+  bool IsJournalOfRemovedDatabase(const Step& step) const {
+    return verdicts_.database_indexes.contains(GetMatchIndex(step));
+  }
+
+  // A journal would corrupt another file that has its database's name.
+  Task<Result<>> RunDeferredSteps() {
+    is_last_attempt_ = true;
+    std::ranges::stable_partition(deferred_steps_,
+                                  [&](const Step* step) { return !IsJournalOfRemovedDatabase(*step); });
+    for (Step* step : deferred_steps_) {
+      const auto database = verdicts_.database_indexes.find(GetMatchIndex(*step));
+      if (database != verdicts_.database_indexes.end() && !restored_indexes_.contains(database->second)) {
+        verdicts_.is_intended[database->first] = true;
+      } else {
+        CO_RETURN_IF_ERROR(co_await RestoreName({step, 1}));
+      }
+    }
+    co_return {};
+  }
 
   void PlanDirectory(FileId directory_id) {
     while (destinations_.try_emplace(directory_id).second) {
@@ -131,21 +151,29 @@ class TrashRestorer {
 
   // An earlier version of a path that returns counts as superseded.
   void ReportOmissions(const std::vector<bool>& is_intended) {
-    std::map<std::string, uint64_t> file_counts_by_path;
+    struct Omission {
+      uint64_t file_count = 0;
+      size_t latest_index = 0;
+    };
+    std::map<std::string, Omission> omissions;
     for (size_t index = 0; index < is_intended.size(); ++index) {
       const TrashMatch& match = search_.matches[index];
       const bool is_directory = S_ISDIR(GetItem(match).type);
-      if (is_intended[index] && !(is_directory && destinations_.contains(GetItem(match).removal.file_id)))
-        file_counts_by_path[search_.GetPath(match)] += is_directory ? 0 : 1;
+      if (!is_intended[index] || (is_directory && destinations_.contains(GetItem(match).removal.file_id)))
+        continue;
+      Omission& omission = omissions[search_.GetPath(match)];
+      omission = {omission.file_count + (is_directory ? 0 : 1), index};
     }
-    for (size_t index = 0; index < is_intended.size() && !file_counts_by_path.empty(); ++index) {
+    for (size_t index = 0; index < is_intended.size() && !omissions.empty(); ++index) {
       if (is_intended[index]) continue;
-      if (const auto omitted = file_counts_by_path.extract(search_.GetPath(search_.matches[index])))
-        counts_.superseded_count += omitted.mapped();
+      const auto omitted = omissions.find(search_.GetPath(search_.matches[index]));
+      if (omitted == omissions.end() || omitted->second.latest_index > index) continue;
+      counts_.superseded_count += omitted->second.file_count;
+      omissions.erase(omitted);
     }
-    counts_.omitted_count = file_counts_by_path.size();
+    counts_.omitted_count = omissions.size();
     if (!options_.report_omission) return;
-    for (const auto& omitted : file_counts_by_path) options_.report_omission(omitted.first);
+    for (const auto& omitted : omissions) options_.report_omission(omitted.first);
   }
 
   // REQUIRES: the steps of the lower depths have run.
@@ -284,7 +312,12 @@ class TrashRestorer {
     const FileId project_id = request.directory->project_id;
     CO_ASSIGN_OR_RETURN(uint64_t* const remaining_bytes, co_await LoadRemainingBytes(project_id));
     MatchedFile& file = files_.at(request.file_id);
-    if (match.has_name || file.is_charged) co_return co_await LinkWithinProject(session_, root, request);
+    // Names outside all projects do not keep a file from returning to its own.
+    const bool rejoins_project = match.project_id == 0 && !options_.destination;
+    const auto link_file = [&] {
+      return rejoins_project ? LinkFile(session_, root, request) : LinkWithinProject(session_, root, request);
+    };
+    if ((match.has_name && !rejoins_project) || file.is_charged) co_return co_await link_file();
     if (remaining_bytes != nullptr) {
       if (match.allocated_bytes > *remaining_bytes) {
         co_return MakeError(EDQUOT, "it has {} bytes, and the project has {} left", match.allocated_bytes,
@@ -294,7 +327,7 @@ class TrashRestorer {
     }
     file.is_charged = true;
     Result<> result = co_await ChargeQuota(session_, {project_id, match.allocated_bytes, /*file_count=*/1});
-    if (result) result = co_await LinkWithinProject(session_, root, request);
+    if (result) result = co_await link_file();
     if (result) co_return {};
     file.is_charged = false;
     if (remaining_bytes != nullptr) *remaining_bytes += match.allocated_bytes;
@@ -312,6 +345,7 @@ class TrashRestorer {
   }
 
   Task<Result<>> RestoreFile(const Step& step, InodePointer parent, TimePoint read_time) {
+    if (!is_last_attempt_ && IsJournalOfRemovedDatabase(step)) co_return MakeError(EINPROGRESS);
     const TrashItem& item = GetItem(*step.match);
     const LinkRequest request{.file_id = item.file_id,
                               .entry_key = MakeEntryKey(step.target.directory_id, step.target.name),
@@ -329,6 +363,7 @@ class TrashRestorer {
     if (HasErrorCode(result, ESTALE)) co_return MakeError(ENOENT, "it has just expired");
     CO_RETURN_IF_ERROR(result);
     ++counts_.file_count;
+    restored_indexes_.insert(GetMatchIndex(step));
     if (options_.count_file) options_.count_file();
     co_return {};
   }
@@ -397,6 +432,8 @@ class TrashRestorer {
   std::map<size_t, std::vector<Step>> steps_by_depth_;
   absl::node_hash_map<FileId, Destination> destinations_;  // By the ids in the search.
   absl::node_hash_map<FileId, MatchedFile> files_;
+  RemovalVerdicts verdicts_;
+  absl::flat_hash_set<size_t> restored_indexes_;  // Of the matches of files.
   std::vector<Step*> deferred_steps_;
   bool is_last_attempt_ = false;
   std::map<FileId, uint64_t> remaining_bytes_;  // By project.

@@ -306,9 +306,9 @@ class TrashSearcher {
     const Clock clock = session_.cluster.clock.Tick();
     const WallTime time = session_.scheduler.GetWallTime();
     uptime.AddUptime({clock, time, clock, time});
+    const Duration tolerance = session_.cluster.timing.max_clock_skew;
     for (TrashItem& item : search_.items)
-      item.time =
-          uptime.CorrectWallTime(item.removal.clock, item.time, session_.cluster.timing.max_clock_skew);
+      item.time = uptime.CorrectWallTime(item.removal.clock, item.time, tolerance);
     co_return {};
   }
 
@@ -431,6 +431,7 @@ class TrashSearcher {
       match.allocated_bytes = inode->GetAllocatedBytes();
       match.has_name = inode->CountNames() > 0;
       match.modification_time = inode->modification_time;
+      match.project_id = inode->project_id;
       match.change_clock = inode->change_clock;
     }
     co_return {};

@@ -34,6 +34,7 @@ struct TrashMatch {
   // Not for a directory.
   uint64_t allocated_bytes = 0;
   bool has_name = false;
+  FileId project_id = 0;
   WallTime modification_time = 0;
   Clock change_clock = 0;
 };

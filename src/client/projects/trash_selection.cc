@@ -15,6 +15,8 @@ namespace {
 
 // Between two removals of one series.
 constexpr Duration kMaxSeriesGap = 30s;
+// Between an accident and the removals of files that a job has created since.
+constexpr Duration kMaxAccidentAge = 24h;
 constexpr size_t kMaxConcurrentSiblingListings = 16;
 constexpr size_t kMaxConcurrentSiblingReads = 256;
 // SQLite applies these files to the database whose name they extend.
@@ -33,6 +35,11 @@ bool IsJournal(const TrashItem& item) {
   return S_ISREG(item.type) && !FindDatabaseName(item.removal.name).empty();
 }
 
+// Unlike a rollback journal, a log that its program has removed changes nothing in the database of that time.
+bool IsWriteAheadLog(const TrashItem& item) {
+  return IsJournal(item) && !item.removal.name.ends_with("-journal");
+}
+
 bool HasTemporaryName(const TrashItem& item) {
   const auto has_suffix = [&](std::string_view suffix) { return item.removal.name.ends_with(suffix); };
   return IsJournal(item) || std::ranges::any_of(kTemporarySuffixes, has_suffix);
@@ -47,6 +54,9 @@ bool IsTransient(const TrashItem& item) {
 struct RemovalSeries {
   const TrashItem* first_item = nullptr;
   Clock last_clock = 0;
+  size_t item_count = 0;
+  Clock min_link_clock = kMaxClock;
+  bool has_only_temporary_names = true;
   bool is_transient = true;  // All of its items are.
   bool is_cleanup = true;    // The remover had created all of them.
   bool removes_path = false;
@@ -56,7 +66,8 @@ struct RemovalSeries {
 struct SiblingChanges {
   std::vector<Clock> link_clocks;
   std::vector<WallTime> modification_times;
-  absl::flat_hash_map<std::string, WallTime> times_by_database;  // Of the live files that have journals.
+  // The latest change of the name or the inode of each live file that has had a log.
+  absl::flat_hash_map<std::string, std::optional<Clock>> clocks_by_database;
 
   // Up to `end`, or without it until now. REQUIRES: both lists are sorted.
   bool HasChangeAfter(const TrashItem& item, const TrashItem* end) const {
@@ -69,20 +80,24 @@ struct SiblingChanges {
 
 class RemovalClassifier {
  public:
-  RemovalClassifier(Session& session, const TrashSearch& search) : session_(session), search_(search) {}
+  RemovalClassifier(Session& session, const TrashSearch& search, bool is_in_place)
+      : session_(session), search_(search), is_in_place_(is_in_place) {}
 
-  Task<Result<std::vector<bool>>> Run() {
+  Task<Result<RemovalVerdicts>> Run() {
     GroupIntoSeries();
     ChooseAccident();
+    FindEarlierAccident();
+    RemovalVerdicts result{.database_indexes = PairJournals()};
     std::vector<Verdict> verdicts;
     verdicts.reserve(search_.matches.size());
     for (size_t index = 0; index < search_.matches.size(); ++index) {
-      verdicts.push_back(Classify(index));
+      verdicts.push_back(result.database_indexes.contains(index) ? Verdict::kAccidental : Classify(index));
       if (verdicts.back() > Verdict::kIntended) RequestSiblings(search_.GetItem(search_.matches[index]));
     }
     CO_RETURN_IF_ERROR(co_await LoadSiblings());
     // The record of a directory follows its content, which shares its verdict.
-    std::vector<bool> is_intended(verdicts.size());
+    std::vector<bool>& is_intended = result.is_intended;
+    is_intended.resize(verdicts.size());
     absl::flat_hash_set<FileId> intended_directory_ids;
     for (size_t index = verdicts.size(); index-- > 0;) {
       const TrashItem& item = search_.GetItem(search_.matches[index]);
@@ -91,7 +106,9 @@ class RemovalClassifier {
                                                 intended_directory_ids.contains(item.removal.directory_id));
       if (is_intended[index] && S_ISDIR(item.type)) intended_directory_ids.insert(item.removal.file_id);
     }
-    co_return is_intended;
+    for (const auto& [journal_index, database_index] : result.database_indexes)
+      is_intended[journal_index] = is_intended[database_index];
+    co_return result;
   }
 
  private:
@@ -118,6 +135,9 @@ class RemovalClassifier {
       series_indexes_.push_back(latest->second);
       RemovalSeries& series = series_[latest->second];
       series.last_clock = removal.clock;
+      ++series.item_count;
+      series.min_link_clock = std::min(series.min_link_clock, removal.link_id.clock);
+      series.has_only_temporary_names &= HasTemporaryName(item);
       series.is_transient &= IsTransient(item);
       series.is_cleanup &= removal.is_by_creator || IsJournal(item);
       series.removes_path |= search_.IsAtPath(match);
@@ -126,12 +146,13 @@ class RemovalClassifier {
 
   // Running jobs go on removing their own files after an accident.
   void ChooseAccident() {
-    std::pair<bool, Clock> best_rank;
+    std::tuple<bool, bool, Clock> best_rank;
     Clock latest_clock = 0;
     for (size_t index = 0; index < series_.size(); ++index) {
       const RemovalSeries& series = series_[index];
       if (series.is_transient) continue;
-      const std::pair rank(!series.is_cleanup || series.removes_path, series.last_clock);
+      const std::tuple rank(!series.has_only_temporary_names, !series.is_cleanup || series.removes_path,
+                            series.last_clock);
       if (rank >= best_rank) {
         best_rank = rank;
         accident_index_ = index;
@@ -143,15 +164,75 @@ class RemovalClassifier {
     }
   }
 
+  // The `rm` of a shell script never removes files of its own. It is no accident, though, if it has removed
+  // only files that are younger than a larger removal.
+  void FindEarlierAccident() {
+    for (size_t index = std::min(accident_index_, series_.size());
+         index-- > 0 && accident_index_ != SIZE_MAX;) {
+      const RemovalSeries& accident = series_[accident_index_];
+      const RemovalSeries& series = series_[index];
+      if (accident.removes_path) return;
+      if ((!series.is_cleanup || series.removes_path) && !series.has_only_temporary_names &&
+          series.item_count > accident.item_count &&
+          series.first_item->removal.clock < accident.min_link_clock &&
+          accident.last_clock <= series.last_clock + kMaxAccidentAge.count())
+        accident_index_ = index;
+    }
+  }
+
+  // Whether the journal was still in use when its database was removed.
+  bool BelongsToDatabase(size_t journal_index, size_t database_index) const {
+    const TrashItem& journal = search_.GetItem(search_.matches[journal_index]);
+    const TrashMatch& database_match = search_.matches[database_index];
+    const Removal& database = search_.GetItem(database_match).removal;
+    const Removal& removal = journal.removal;
+    if (removal.link_id.clock > database.clock || removal.clock < database.link_id.clock) return false;
+    const bool has_same_remover = series_indexes_[journal_index] == series_indexes_[database_index];
+    if (!removal.is_by_creator && (has_same_remover || removal.clock > database.clock)) return true;
+    return IsWriteAheadLog(journal) && (has_same_remover || !removal.is_by_creator) &&
+           database_match.modification_time <= journal.time;
+  }
+
+  absl::flat_hash_map<size_t, size_t> PairJournals() const {
+    using Name = std::pair<FileId, std::string_view>;
+    // Only the latest version of a database can return.
+    absl::flat_hash_map<Name, std::optional<size_t>> latest_indexes;
+    std::vector<std::pair<size_t, Name>> journals;
+    for (size_t index = 0; index < search_.matches.size(); ++index) {
+      const TrashItem& item = search_.GetItem(search_.matches[index]);
+      if (!IsJournal(item) || search_.IsAtPath(search_.matches[index])) continue;
+      journals.emplace_back(index, Name(item.removal.directory_id, FindDatabaseName(item.removal.name)));
+      latest_indexes.try_emplace(journals.back().second);
+    }
+    for (size_t index = 0; index < search_.matches.size(); ++index) {
+      const TrashItem& item = search_.GetItem(search_.matches[index]);
+      const auto latest = latest_indexes.find(Name(item.removal.directory_id, item.removal.name));
+      if (latest != latest_indexes.end() && S_ISREG(item.type)) latest->second = index;
+    }
+    absl::flat_hash_map<size_t, size_t> database_indexes;
+    for (const auto& [index, name] : journals) {
+      const std::optional<size_t> database_index = latest_indexes.at(name);
+      if (database_index && BelongsToDatabase(index, *database_index))
+        database_indexes[index] = *database_index;
+    }
+    return database_indexes;
+  }
+
+  // For all but the journals that belong to a removed database.
   Verdict Classify(size_t match_index) const {
     const TrashMatch& match = search_.matches[match_index];
     const TrashItem& item = search_.GetItem(match);
     const size_t series_index = series_indexes_[match_index];
     const RemovalSeries& series = series_[series_index];
     if (search_.IsAtPath(match) && (!S_ISDIR(item.type) || series.is_transient)) return Verdict::kAccidental;
-    if (series.is_transient || (IsJournal(item) && item.removal.is_by_creator)) return Verdict::kIntended;
     const bool is_accident = series_index == accident_index_;
-    if (IsJournal(item) && is_accident) return Verdict::kDependsOnDatabase;
+    if (series.is_transient || (series.has_only_temporary_names && !is_accident)) return Verdict::kIntended;
+    if (IsJournal(item)) {
+      // An interrupted `rm -r` may have left the database.
+      const bool may_be_needed =
+          is_in_place_ && is_accident && IsWriteAheadLog(item) && !item.removal.is_by_creator;
+      return may_be_needed ? Verdict::kDependsOnDatabase : Verdict::kIntended;
+    }
     if (is_accident ? IsTransient(item) : HasTemporaryName(item)) return Verdict::kDependsOnSiblings;
     if (is_accident) return Verdict::kAccidental;
     if (series.is_cleanup && !series_[accident_index_].is_cleanup)
@@ -167,8 +248,10 @@ class RemovalClassifier {
   bool IsIntended(const TrashItem& item, Verdict verdict) const {
     if (verdict <= Verdict::kIntended) return verdict == Verdict::kIntended;
     const SiblingChanges& siblings = siblings_by_path_.at(GetDirectoryPath(item));
-    if (verdict == Verdict::kDependsOnDatabase)
-      return siblings.times_by_database.at(std::string(FindDatabaseName(item.removal.name))) > item.time;
+    if (verdict == Verdict::kDependsOnDatabase) {
+      const std::string name(FindDatabaseName(item.removal.name));
+      return siblings.clocks_by_database.at(name).value_or(kMaxClock) > item.removal.clock;
+    }
     return siblings.HasChangeAfter(
         item, verdict == Verdict::kDependsOnSiblings ? nullptr : series_[accident_index_].first_item);
   }
@@ -176,7 +259,7 @@ class RemovalClassifier {
   void RequestSiblings(const TrashItem& item) {
     SiblingChanges& siblings = siblings_by_path_[GetDirectoryPath(item)];
     if (IsJournal(item))
-      siblings.times_by_database.try_emplace(std::string(FindDatabaseName(item.removal.name)));
+      siblings.clocks_by_database.try_emplace(std::string(FindDatabaseName(item.removal.name)));
   }
 
   SiblingChanges* FindSiblings(FileId directory_id) {
@@ -229,24 +312,27 @@ class RemovalClassifier {
         siblings.link_clocks.push_back(link.id.clock);
         if (!S_ISREG(link.type)) continue;
         co_await reads.WaitUntilBelow(kMaxConcurrentSiblingReads);
-        reads.Spawn(ReadLiveSibling(std::move(name), link.file_id, siblings));
+        reads.Spawn(ReadLiveSibling(std::move(name), link, siblings));
       }
     }
     co_return {};
   }
 
-  Task<Result<>> ReadLiveSibling(std::string name, FileId file_id, SiblingChanges& siblings) {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await session_.reader.Read(MakeInodeKey(file_id)));
+  Task<Result<>> ReadLiveSibling(std::string name, Link link, SiblingChanges& siblings) {
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                        co_await session_.reader.Read(MakeInodeKey(link.file_id)));
     const Inode* inode = snapshot->value.FindInode();
     if (inode == nullptr) co_return {};
     siblings.modification_times.push_back(inode->modification_time);
-    const auto database = siblings.times_by_database.find(name);
-    if (database != siblings.times_by_database.end()) database->second = inode->modification_time;
+    const auto database = siblings.clocks_by_database.find(name);
+    if (database != siblings.clocks_by_database.end())
+      database->second = std::max(link.id.clock, inode->change_clock);
     co_return {};
   }
 
   Session& session_;
   const TrashSearch& search_;
+  bool is_in_place_;
   std::vector<RemovalSeries> series_;
   std::vector<size_t> series_indexes_;  // By match.
   // Both are SIZE_MAX if all series are transient.
@@ -257,8 +343,9 @@ class RemovalClassifier {
 
 }  // namespace
 
-Task<Result<std::vector<bool>>> FindIntendedRemovals(Session& session, const TrashSearch& search) {
-  co_return co_await RemovalClassifier(session, search).Run();
+Task<Result<RemovalVerdicts>> FindIntendedRemovals(Session& session, const TrashSearch& search,
+                                                   bool is_in_place) {
+  co_return co_await RemovalClassifier(session, search, is_in_place).Run();
 }
 
 }  // namespace mendfs

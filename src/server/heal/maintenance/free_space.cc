@@ -36,17 +36,26 @@ class ReclaimableBytesCounter {
   }
 
  private:
+  // Clients report a close late. An orphan that stays open and unchanged soon leaves the tables. See
+  // OpenOrphans.
+  bool IsInUse(const Key& key) const {
+    if (!context_.open_files.IsOpen(GetFileId(key))) return false;
+    const auto value = DecodeTrusted<Value>(context_.replica.records.LoadRecord(key).value);
+    const Inode* inode = value.FindInode();
+    const bool was_written_last = inode != nullptr && inode->modification_time >= inode->change_time;
+    return was_written_last || (inode != nullptr && inode->awaits_first_link);
+  }
+
   Task<> AddFiles(std::vector<Key> keys) {
     RecordTable& records = context_.replica.records;
     std::erase_if(keys, [](const Key& key) { return GetKind(key) != KeyKind::kInode; });
-    const RowPins pins = co_await records.PinRows(keys, KeyAccess::kState);
+    const RowPins pins = co_await records.PinRows(keys, KeyAccess::kRead);
     for (const Key& key : keys) {
       co_await context_.scheduler.YieldIfStepOver();
       if (byte_count_ >= max_bytes_) co_return;
       records.EvictStates(kEvictionsPerUse);
       const ValueTraits traits = records.LoadState(key).traits;
-      const bool is_unused =
-          !traits.has_content || (traits.is_orphan && !context_.open_files.IsOpen(GetFileId(key)));
+      const bool is_unused = !traits.has_content || (traits.is_orphan && !IsInUse(key));
       if (!is_unused || !counted_ids_.insert(GetFileId(key)).second) continue;
       if (traits.has_content) {
         byte_count_ += traits.file_bytes;
