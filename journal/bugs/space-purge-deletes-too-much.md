@@ -9,10 +9,11 @@ With another program's file on a disk, writes gave ENOSPC beside a full trash. A
 
 **Fix.** The purge deletes no more than is needed, and only what frees space.
 
-- `MeasureFreeSpaceRequest` returns a replica's space less foreign files, with closed orphans and the blobs of deleted files counted as free. The replica scans its work tables for those only while it is short of space. An open orphan, such as a running `put`, is not free.
+- `MeasureFreeSpaceRequest` returns a replica's space less foreign files, with closed orphans and the blobs of deleted files counted as free. The replica scans its work tables for those only while it is short of space. An open orphan is not free if it is being written, as by `put`, or has stayed open for 10 s. Before that it is, because clients report a close late.
 - A member that a peer reports as lagging is ignored. A set that awaits `repair` is not purged.
 - A claim in the registry's inode admits one purge, and the next after 8 s of uptime. The purge renews it and measures again each second, and that can only lower its goal.
 - A file with several items goes at the turn of its youngest, because the earlier ones free nothing.
+- A file that a client has open is skipped.
 - The keeper must own the registry's slot.
 - A write or create in a project that meets a full set with a trash waits for the purge. Outside projects it still fails at once, as it does for 10 s after any removal.
 

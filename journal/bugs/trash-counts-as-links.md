@@ -8,7 +8,8 @@
 
 **Fix.** To programs, a file in the trash is gone. The limit counts only names, the erasure of an item keeps the change time, and a mount refuses to open a file that only the trash has kept for 10 s, unless it has that file open.
 
-Any number of names stay in the trash. From a file's 128th item on, an item is a record without a link. One *pin*, a link whose clock is 1% of the retention ahead, keeps the file for all records up to that clock.
+Any number of names stay in the trash. From a file's 128th item on, an item is a record without a link. One *pin*, a link with a clock in the future, keeps the file for all records up to that clock.
+A first version put it 1% of the retention ahead, so that `--trash-seconds 1` did not free the file for hours. It now also leads by at most an eighth of the age of the file's oldest item.
 
 | option | why not |
 |---|---|

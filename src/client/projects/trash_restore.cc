@@ -86,8 +86,8 @@ class TrashRestorer {
   // A journal would corrupt another file that has its database's name.
   Task<Result<>> RunDeferredSteps() {
     is_last_attempt_ = true;
-    std::ranges::stable_partition(deferred_steps_,
-                                  [&](const Step* step) { return !IsJournalOfRemovedDatabase(*step); });
+    std::ranges::partition(deferred_steps_,
+                           [&](const Step* step) { return !IsJournalOfRemovedDatabase(*step); });
     for (Step* step : deferred_steps_) {
       const auto database = verdicts_.database_indexes.find(GetMatchIndex(*step));
       if (database != verdicts_.database_indexes.end() && !restored_indexes_.contains(database->second)) {
