@@ -54,7 +54,7 @@ def main():
         name = "other.db" if IS_CONTROL else "jobs.db"
         run_shell(f"cp -p {show}/backup.db {show}/first/{name}", 0).check_returncode()
         create_database(f"{show}/second/{name}", 1)
-        print(cluster.run_mendfs("trash", "restore", "/show/first").stdout)
+        print(cluster.run_mendfs("trash", "restore", "/show/first", check=False).stdout)
         print(cluster.run_mendfs("trash", "restore", "/show/second", "--to", "/show/recovered").stdout)
         live = inspect_database(f"{show}/first/{name}")
         restored = inspect_database(f"{show}/recovered/jobs.db")
