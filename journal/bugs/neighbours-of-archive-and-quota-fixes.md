@@ -15,4 +15,4 @@
 | `fsck` reported the usage of 0.3.0's servers. | They count holes. | Below feature level 1, a higher count of bytes passes. |
 | A backup on two file systems took two files for one. | It compared inode numbers without the device. | It compares both. |
 
-**Tests.** The ten scripts. One lead stays: an `rm -r` that was stopped once removed 36 files after a move, probably accepts that had passed the check and were not yet sent.
+**Tests.** The scripts of eight finds. Those of the import step and of the previous release were run by hand. One lead stays: an `rm -r` that was stopped once removed 36 files after a move, probably accepts that had passed the check and were not yet sent.
