@@ -128,6 +128,8 @@ class LabelRuleTest : public testing::TestWithParam<bool>, public ProjectRun {
 
   void DisableRuleOnRequest(SafetyRule rule) {
     if (GetParam()) hooks_.rule = rule;
+    // A pause stands for a delay of the accept in the network.
+    hooks_.masking_rule = SafetyRule::kSlowCallRereadsDirectory;
   }
 
   Task<bool> HasRightUsage(FileId project_id) {
@@ -304,6 +306,8 @@ class LateLabelTest : public testing::TestWithParam<std::tuple<LateCall, bool>>,
   // first.
   void RunWithFault(SafetyRule rule, const std::function<Task<>(FileId)>& cause_fault) {
     if (IsRuleDisabled()) hooks_.rule = rule;
+    // The pause stands for a delay of the accept in the network.
+    hooks_.masking_rule = SafetyRule::kSlowCallRereadsDirectory;
     const auto scenario = [&]() -> Task<> {
       int miscount = 0;
       size_t request_count = 0;

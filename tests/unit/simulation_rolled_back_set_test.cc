@@ -21,7 +21,8 @@ using testing::HasSubstr;
 
 class RolledBackSetTest : public testing::Test, public DirectedRun {
  protected:
-  RolledBackSetTest() : DirectedRun({.set_count = 2}) {}
+  explicit RolledBackSetTest(FeatureLevel level = GetBuildInfo().max_feature_level)
+      : DirectedRun({.set_count = 2, .initial_feature_level = level}) {}
 
   void Run(Task<> scenario) {
     const auto run = [&]() -> Task<> {
@@ -218,7 +219,13 @@ TEST_F(RolledBackSetTest, RepairRaisesTheAllocators) {
   Run(scenario());
 }
 
-TEST_F(RolledBackSetTest, RepairKeepsTheFinalNameAlthoughTheRevivedOneIsStampedAgain) {
+// Only at this level does a server stamp the entry of an abandoned change.
+class RolledBackSetAtLevel0Test : public RolledBackSetTest {
+ protected:
+  RolledBackSetAtLevel0Test() : RolledBackSetTest(0) {}
+};
+
+TEST_F(RolledBackSetAtLevel0Test, RepairKeepsTheFinalNameAlthoughTheRevivedOneIsStampedAgain) {
   const auto scenario = [&]() -> Task<> {
     const Key key = MakeEntryKey(kRootId, "temporary");
     EXPECT_TRUE(co_await Publish(session_, "temporary", "frame"));

@@ -108,13 +108,15 @@ Task<Result<>> LinkFile(Session& session, const Credentials& credentials, const 
         .id = link->id,
         .intent_keys = {MakeInodeKey(request.file_id)},
         .renamed_file_id = request.is_first_link || request.removal != nullptr ? 0 : request.file_id};
-    co_return co_await CommitEntry(session, credentials,
-                                   {.key = request.entry_key,
-                                    .directory = request.directory,
-                                    .link = link,
-                                    .mode = request.mode,
-                                    .receipt = std::move(receipt),
-                                    .label_reads = label_reads});
+    co_return co_await CommitEntry(
+        session, credentials,
+        {.key = request.entry_key,
+         .directory = request.directory,
+         .link = link,
+         .mode = request.mode,
+         .receipt = std::move(receipt),
+         .label_reads = label_reads,
+         .read_time = label_reads ? std::optional(request.read_time) : std::nullopt});
   });
 }
 

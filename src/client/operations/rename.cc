@@ -6,6 +6,7 @@
 #include "client/projects/late_labels.h"
 #include "client/transaction/ancestors.h"
 #include "client/transaction/commit.h"
+#include "client/transaction/directory_snapshot.h"
 #include "client/transaction/entries.h"
 #include "client/transaction/entry_update.h"
 #include "client/transaction/materialize.h"
@@ -30,13 +31,15 @@ Task<Result<int>> ConfirmCycle(Session& session, const Key& destination_key, Ope
 struct RenameRequest {
   Session& session;
   const Credentials& credentials;
+  const Location& source;
+  const Location& destination;
   Key source_key;
   InodePointer source_directory;
   Key destination_key;
   InodePointer destination_directory;
   RenameMode mode;
   AncestorCheck ancestors;
-  TimePoint start_time;
+  TimePoint start_time;  // Of the latest read of the directories.
   bool is_retry = false;
   bool has_settled_creation = false;
   std::unique_ptr<FifoLock> queue_lock;
@@ -207,8 +210,19 @@ Task<Result<HeldLink>> HoldSourceLink(RenameRequest& request) {
   co_return held;
 }
 
+Task<Result<>> ReadDirectories(RenameRequest& request) {
+  request.start_time = request.session.scheduler.GetTime();
+  CO_ASSIGN_OR_RETURN(request.source_directory,
+                      co_await OpenParent(request.session, request.credentials, request.source));
+  CO_ASSIGN_OR_RETURN(request.destination_directory,
+                      co_await OpenParent(request.session, request.credentials, request.destination));
+  co_return {};
+}
+
 Task<Result<>> AttemptRename(RenameRequest& request) {
   Session& session = request.session;
+  if (request.is_retry && IsDirectoryReadOutdated(session, request.start_time))
+    CO_RETURN_IF_ERROR(co_await ReadDirectories(request));
   if (request.ancestors.NeedsSearch()) {
     request.queue_lock.reset();
     CO_RETURN_IF_ERROR(co_await request.ancestors.SearchAncestors());
@@ -219,7 +233,8 @@ Task<Result<>> AttemptRename(RenameRequest& request) {
   session.proposer.StartPrepare(request.destination_key);
   CO_ASSIGN_OR_RETURN(HeldLink held, co_await HoldSourceLink(request));
   auto& [link, intent, is_new_file] = held;
-  const bool needs_protection = std::exchange(request.is_retry, true) || link.IsDirectory();
+  const bool is_retry = std::exchange(request.is_retry, true);
+  const bool needs_protection = is_retry || link.IsDirectory();
   const auto protection = needs_protection ? ProtectIntent(session, intent) : nullptr;
   if (link.IsDirectory()) link.id = intent.id;
   // The change time of a file that was created a moment ago is current enough to save an update of its inode.
@@ -233,6 +248,8 @@ Task<Result<>> AttemptRename(RenameRequest& request) {
       .is_directory = link.IsDirectory(),
       .receipt = {.id = intent.id, .intent_keys = {request.source_key}, .renamed_file_id = renamed_file_id},
       .label_reads = LabelReads{request.start_time, request.GetSource(), request.GetDestination()}};
+  // A further read would make the servers fence every attempt of a slow client. They do fence a paused one.
+  if (!is_retry) change.read_time = request.start_time;
   if (const Result<> result = co_await PrepareCommit(request, intent, link, change); !result) {
     co_await WithdrawIntents(session, change.receipt.intent_keys, intent.id);
     co_return result;
@@ -246,11 +263,11 @@ Task<Result<>> Rename(Session& session, const Credentials& credentials, const Lo
                       const Location& destination, RenameMode mode, AncestorHints get_hints) {
   RenameRequest request{.session = session,
                         .credentials = credentials,
+                        .source = source,
+                        .destination = destination,
                         .mode = mode,
-                        .ancestors = {session, destination.directory_id, std::move(get_hints)},
-                        .start_time = session.scheduler.GetTime()};
-  CO_ASSIGN_OR_RETURN(request.source_directory, co_await OpenParent(session, credentials, source));
-  CO_ASSIGN_OR_RETURN(request.destination_directory, co_await OpenParent(session, credentials, destination));
+                        .ancestors = {session, destination.directory_id, std::move(get_hints)}};
+  CO_RETURN_IF_ERROR(co_await ReadDirectories(request));
   if (IsDotName(source.name) || IsDotName(destination.name))
     co_return MakeError(EINVAL, "'.' and '..' cannot be renamed");
   request.source_key = MakeEntryKey(source.directory_id, source.name);

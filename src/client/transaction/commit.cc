@@ -19,9 +19,7 @@ namespace {
 class Commit {
  public:
   Commit(Session& session, const Credentials& credentials, EntryChange change)
-      : session_(session), credentials_(credentials), change_(std::move(change)) {
-    if (change_.label_reads) change_.read_time = change_.label_reads->start_time;
-  }
+      : session_(session), credentials_(credentials), change_(std::move(change)) {}
 
   Task<Result<>> Run() {
     Receipt& receipt = change_.receipt;

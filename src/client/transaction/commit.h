@@ -23,8 +23,7 @@ struct EntryChange {
   int error_code = 0;
   Receipt receipt;                        // The id, and the caller's part of the remaining work.
   std::optional<LabelReads> label_reads;  // If the file of `link` belongs to the project of `directory`.
-  // Precedes the read of `directory`, unless `label_reads` has that time. Without either, it is not read
-  // again.
+  // Precedes the read of `directory`. Without it, the commit does not read the directories again.
   std::optional<TimePoint> read_time;
   std::function<bool()> precondition;  // Optional. See UnlinkIf.
 };

@@ -125,9 +125,10 @@ Task<Result<>> ApplyWrite(Request& request, NodeId node_id, FileInfo info, Write
 
 Task<Result<>> WriteAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
                              Buffer bytes) {
-  if (std::exchange(request.adapter.open_files.Get(info->fh).has_hidden_append_error, false))
+  if (std::exchange(request.adapter.open_files.Get(info->fh).has_hidden_append_error, false)) {
     co_return MakeError(EIO, "the previous append to file {} may have stored more than it returned",
                         request.GetFileId(node_id));
+  }
   const Result<> result = co_await ApplyWrite(request, node_id, info, target, bytes);
   // The kernel drops the error of a later part of a call, and the program would append that part again.
   OpenFile& file = request.adapter.open_files.Get(info->fh);

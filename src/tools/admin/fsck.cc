@@ -151,8 +151,9 @@ class Pass {
 
   Task<> CheckKey(const Key& key, const Membership& membership, const SetContent& content) {
     const Record& newest = FindNewestRecord(content);
+    bool is_reported = false;
     const auto report = [&](std::string description) {
-      findings_.Add(key, HashVersion(newest.version), std::move(description));
+      is_reported |= findings_.Add(key, HashVersion(newest.version), std::move(description));
     };
     Result<Value> value = newest.version.HasRecord() ? DecodeValidValue(key, newest.value) : Value{};
     if (!value) {
@@ -169,21 +170,21 @@ class Pass {
     if (!referenced_ids) report("a page of the extent map is unreadable");
     if (referenced_ids) findings_.report.blob_count += referenced_ids->size();
     const Inode* inode = value->FindInode();
-    if (inode != nullptr && co_await CheckForLostData(key, *inode, content, referenced_ids))
-      findings_.AddConfirmed(key, "no server has all of the file's data");
+    const bool has_lost_data =
+        inode != nullptr && co_await CheckForLostData(key, *inode, content, referenced_ids);
     const auto has_record = [](const ReplicaContent& replica) { return replica.record.version.HasRecord(); };
     // The other two may have deleted the record and dropped its tombstone.
     if (!value->IsTombstone() && std::ranges::count_if(content, has_record) == 1) {
       const auto index = static_cast<size_t>(std::ranges::find_if(content, has_record) - content.begin());
       report(fmt::format("server {} holds a record that no other server has",
                          membership.members[index].server_index));
-      co_return;
-    }
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      if (const char* difference = FindDifference(content[index], newest, *value, referenced_ids)) {
-        report(fmt::format("server {} {}", membership.members[index].server_index, difference));
+    } else {
+      for (size_t index = 0; index < kReplicaCount; ++index) {
+        if (const char* difference = FindDifference(content[index], newest, *value, referenced_ids))
+          report(fmt::format("server {} {}", membership.members[index].server_index, difference));
       }
     }
+    if (has_lost_data && !is_reported) findings_.AddConfirmed(key, "no server has all of the file's data");
   }
 
   // The record's version changes with each append and each round of a move, so a loss is confirmed by its

@@ -25,8 +25,11 @@ class FsckFindings {
     return true;
   }
 
-  void Add(const Key& key, uint64_t state_hash, std::string description) {
-    if (Confirm(key, state_hash, description)) AddConfirmed(key, std::move(description));
+  // Returns whether the finding is confirmed.
+  bool Add(const Key& key, uint64_t state_hash, std::string description) {
+    if (!Confirm(key, state_hash, description)) return false;
+    AddConfirmed(key, std::move(description));
+    return true;
   }
 
   void AddConfirmed(const Key& key, std::string description) {
