@@ -21,7 +21,8 @@ def move_cluster(cluster, disk):
     if IS_CONTROL:
         run_tool("sync", "--file-system", disk)
     for index in range(3):
-        cluster.run_offline("server", "adopt", index=index, directory=f"{disk}/{index}", check=True)
+        cluster.run_offline("server", "adopt", "--set-count", 1, index=index, directory=f"{disk}/{index}",
+                            check=True)
     start_servers(cluster, disk)
     log(cluster.run("heal", "wait", "--timeout", 60, check=True).text)
     cluster.run("repair", check=True)
