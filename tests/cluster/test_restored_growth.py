@@ -46,6 +46,8 @@ def test_backup_from_before_the_growth_serves_no_moved_slot(start_cluster, work_
         cluster.control_server("start", 0, 1, 2)
         wait_until(lambda: [server["state"] for server in get_status(cluster)["servers"][:3]]
                    == ["voting"] * 3, "set 0 votes")
+        wait_until(lambda: "set 0 refuses reads and writes until all other sets have confirmed its slots"
+                   in get_status(cluster)["problems"], "status reports the wait of set 0")
         result = run_mendfs("get", "--config", original_config, moved_path, "-", check=False)
         cluster.stop()
         return result.stdout

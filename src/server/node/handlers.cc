@@ -2,6 +2,7 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "cluster/layout.h"
+#include "protocol/unverified_gates.h"
 #include "server/heal/maintenance/free_space.h"
 #include "server/heal/maintenance/lost_announcements.h"
 #include "server/heal/membership/external_witness.h"
@@ -557,6 +558,10 @@ ServerStatus Server::GetStatus() {
       .adoptions = replica_.identity.GetMetadata().adoptions};
   status.is_newly_formatted = replica_.identity.GetMetadata().is_newly_formatted;
   status.skipped_member_ids = replica_.identity.GetMetadata().skipped_member_ids;
+  // An incident outlasts its fault, and this one makes the set unavailable.
+  std::erase_if(status.incidents, [this](const Incident& incident) {
+    return incident.subject == kUnverifiedGatesSubject && !replica_.gates.AreUnverified();
+  });
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) {
     status.backlogs[peer_index] = replica_.records.GetWorkTables().GetBacklog(peer_index);
     // The missed log counts a file once for each of its logged versions.

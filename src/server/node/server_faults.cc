@@ -1,6 +1,7 @@
 #include "server/node/server_faults.h"
 
 #include "client/health/cluster_faults.h"
+#include "protocol/unverified_gates.h"
 
 namespace mendfs {
 namespace {
@@ -53,6 +54,9 @@ Task<> LogServerIncidents(HealContext& context, const PeerMonitor& peers, Incide
     Faults faults;
     AddDiskFaults(context.replica, faults);
     AddPeerFaults(context, peers, faults);
+    if (context.replica.gates.AreUnverified())
+      faults[std::string(kUnverifiedGatesSubject)] =
+          "is unconfirmed, so this server serves nothing; its log has the cause";
     peers.GetDivergedReplicas().AddFaults(faults);
     log.Update(faults, context.scheduler.GetTime());
   }

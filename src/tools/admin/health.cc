@@ -10,6 +10,7 @@
 
 #include "client/health/pending_repair.h"
 #include "client/health/server_probe.h"
+#include "protocol/unverified_gates.h"
 
 namespace mendfs {
 namespace {
@@ -46,6 +47,11 @@ std::optional<std::string> DescribeWait(const HealSummary& summary, size_t membe
       summary.servers[member_index].server_index, fmt::join(waiting_indexes, " and server "));
 }
 
+bool ServesSlots(const ServerBacklog& server) {
+  return server.IsVoting() &&
+         std::ranges::count(server.status->incidents, kUnverifiedGatesSubject, &Incident::subject) == 0;
+}
+
 std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t member_index) {
   const ServerBacklog& server = summary.servers[member_index];
   const size_t server_index = server.server_index;
@@ -61,6 +67,10 @@ std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t m
         "server {} is slow: its requests wait {} ms for its processor and disk, and those of its peers {} ms",
         server_index, Duration(server.status->response_delay_nanoseconds) / 1ms,
         *server.outlier_peer_delay / 1ms));
+  }
+  if (!ServesSlots(server)) {
+    problems.push_back(
+        fmt::format("server {} serves nothing until all other sets have confirmed its slots", server_index));
   }
   if (server.probe_error) problems.push_back(server.DescribeProbeError());
   if (server.client_failure) problems.push_back(server.DescribeClientFailure(member_index));
@@ -103,6 +113,9 @@ std::optional<std::string> FindOutage(std::span<const ServerBacklog> members, si
     return fmt::format("set {} refuses reads and writes: {} of its {} servers vote", set_index, voting_count,
                        kReplicaCount);
   }
+  if (std::cmp_less(std::ranges::count_if(members, ServesSlots), kQuorumSize))
+    return fmt::format("set {} refuses reads and writes until all other sets have confirmed its slots",
+                       set_index);
   const auto is_usable = [](const ServerBacklog& member) {
     return member.IsVoting() && (!member.probe_error || member.probe_error->code == kNeedsSmallPacketsCode);
   };
