@@ -93,9 +93,13 @@ Task<> SlotMover::FollowLayout() {
 
 // A full set cannot finish an import, and only the cancellation returns its space.
 bool SlotMover::MustCancelImport(Slot slot) {
-  return importing_slots_.contains(slot) && !context_.IsPaused() &&
-         (context_.GetTargetSet(slot) != context_.GetOwnSetIndex() ||
-          context_.heal.replica.store.GetSpaceLevel() != SpaceLevel::kAvailable);
+  if (!importing_slots_.contains(slot)) return false;
+  const Replica& replica = context_.heal.replica;
+  // A new member lacks blobs of the import until the move starts again, which keeps its set degraded.
+  if (context_.IsPaused())
+    return replica.gates.Find(slot)->version.ballot.epoch < replica.identity.GetEpoch();
+  return context_.GetTargetSet(slot) != context_.GetOwnSetIndex() ||
+         replica.store.GetSpaceLevel() != SpaceLevel::kAvailable;
 }
 
 // The source may have a newer layout than this replica, which learns of it within the delay.

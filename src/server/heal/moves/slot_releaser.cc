@@ -134,10 +134,9 @@ Task<> SlotReleaser::UpdateGracePeriod(std::shared_ptr<Release> release,
 
 // The destination may have passed a slot on, or have lost it in a recovery.
 Task<> SlotReleaser::EraseSlots(size_t /*destination_index*/, Releases releases) {
-  if (context_.IsPaused()) co_return;
   std::map<size_t, Releases> releases_by_owner;
   for (std::shared_ptr<Release>& release : releases) {
-    if (release->is_erased) continue;
+    if (release->is_erased || IsPaused(*release)) continue;
     const size_t owner_index = context_.GetCluster().GetSlotMap().GetSetIndex(release->move.slot);
     releases_by_owner[owner_index].push_back(std::move(release));
   }
@@ -190,7 +189,7 @@ Task<Result<>> SlotReleaser::CheckOwner(const Release& release, size_t owner_ind
 
 Task<> SlotReleaser::EraseSlot(std::shared_ptr<Release> release, size_t owner_index) {
   const auto check_allowed = [&]() -> Task<Result<>> {
-    co_return MakeResult(context_.IsPaused() || release->is_obsolete ? EINTR : 0);
+    co_return MakeResult(IsPaused(*release) || release->is_obsolete ? EINTR : 0);
   };
   SlotImporter importer(context_, release->move, context_.GetOwnSetIndex(), std::ref(check_allowed));
   const auto erase_rows = [&]() -> Task<Result<>> {

@@ -33,6 +33,7 @@ class SlotReleaser {
   using Releases = std::vector<std::shared_ptr<Release>>;
   using ReleaseStep = Task<> (SlotReleaser::*)(size_t destination_index, Releases releases);
 
+  bool IsPaused(const Release& release) { return context_.IsPaused() && !release.is_cancelled_import; }
   // Repeats `step` while a slot that has moved to that set needs a release.
   Task<> RepeatStep(size_t destination_index, ReleaseStep step);
   Task<> FinishIfComplete(std::shared_ptr<Release> release);
