@@ -10,6 +10,7 @@
 #include "client/operations/open.h"
 #include "server/node/offline_changes.h"
 #include "simulation/final_check.h"
+#include "simulation/message_format.h"
 #include "simulation/slot_moves.h"
 #include "simulation/surviving_files.h"
 #include "tools/admin/repair_tree.h"
@@ -36,6 +37,7 @@ class RecoveryRun final : public TestHooks {
  public:
   RecoveryRun(uint64_t seed, const RunOptions& options)
       : options_(options), simulation_(seed, options.is_tracing) {
+    cluster_.fabric.format_message = MessageFormatter();
     test_hooks = this;
   }
   ~RecoveryRun() override { test_hooks = nullptr; }
@@ -260,7 +262,12 @@ class RecoveryRun final : public TestHooks {
       sets[set_index] = co_await RestoreSet(
           set_index, std::span(backup_->images).subspan(index * kReplicaCount, kReplicaCount));
     }
-    const std::set<FileId> surviving_ids = co_await ListSurvivingFiles(std::move(sets), slots_);
+    std::set<FileId> open_file_ids;
+    for (const auto& [file_id, file] : files_) {
+      if (file.handle) open_file_ids.insert(file_id);
+    }
+    const std::set<FileId> surviving_ids =
+        co_await ListSurvivingFiles(simulation_, std::move(sets), slots_, std::move(open_file_ids));
     std::erase_if(files_, [&](const auto& file) { return !surviving_ids.contains(file.first); });
     event_counts_["files that must survive"] += files_.size();
     new_file_ids_.clear();

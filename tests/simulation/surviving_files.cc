@@ -17,6 +17,7 @@ struct StoredSlot {
   bool has_records = false;
   bool lacks_blob = false;
   std::set<FileId> file_ids;
+  std::set<FileId> unsettled_ids;  // Of those.
 };
 using StoredSlots = std::map<Slot, StoredSlot>;
 
@@ -41,6 +42,7 @@ Task<StoredSlots> ReadStoredSlots(SimulatedServer& server, const std::set<Slot>&
       stored.has_records |= value.HasContent();
       for (const BlobId& id : ListUnpagedBlobs(value))
         stored.lacks_blob |= !store->HasBlob(MakeBlobKey(row.key, id));
+      if (value.IsUnsettled()) stored.unsettled_ids.insert(GetFileId(row.key));
       if (value.FindInode() != nullptr) stored.file_ids.insert(GetFileId(row.key));
     }
   }
@@ -79,14 +81,26 @@ Task<bool> HasAllBlobs(SimulatedServer& server, std::set<Slot> slots) {
   co_return std::ranges::none_of(stored_slots, [](const auto& stored) { return stored.second.lacks_blob; });
 }
 
-Task<std::set<FileId>> ListSurvivingFiles(std::vector<std::vector<SimulatedServer*>> sets,
-                                          std::set<Slot> slots) {
+Task<std::set<FileId>> ListSurvivingFiles(const Simulation& simulation,
+                                          std::vector<std::vector<SimulatedServer*>> sets,
+                                          std::set<Slot> slots, std::set<FileId> open_file_ids) {
   std::map<Slot, std::vector<StoredSlot>> copies;
   for (const std::vector<SimulatedServer*>& members : sets) {
     StoredSlots merged;
     for (SimulatedServer* server : members) {
-      for (const auto& [slot, stored] : co_await ReadStoredSlots(*server, slots))
+      for (auto& [slot, stored] : co_await ReadStoredSlots(*server, slots)) {
+        for (const FileId file_id : stored.unsettled_ids) {
+          if (!open_file_ids.contains(file_id)) stored.file_ids.erase(file_id);
+        }
+        const SlotGate& gate = stored.gate;
+        simulation.Trace(
+            "SLOT {} on {}: state {}, move {}, arrival {}, other set {}, sealed {}, needs_release {}, erased "
+            "{}, keeps_orphans {}, {} inodes",
+            slot, server->host.GetName(), static_cast<int>(gate.state), gate.move_id, gate.arrival_move_id,
+            gate.other_set_index, gate.seal_id != 0, gate.needs_release, gate.erased_move_id,
+            gate.keeps_orphans, stored.file_ids.size());
         MergeStoredSlot(merged.try_emplace(slot, stored).first->second, stored);
+      }
     }
     for (auto& [slot, stored] : merged) copies[slot].push_back(std::move(stored));
   }
