@@ -127,6 +127,40 @@ TEST_F(RevivedNameTest, RemovalAfterAnUnrecordedMoveDeletesTheFile) {
   Run(scenario());
 }
 
+// The parameter disables the rule.
+class LostCommitTest : public RevivedNameTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LostCommitTest, NameThatAnAbortRevivesOnAHealthySetKeepsTheFile) {
+  if (GetParam()) hooks_.rule = SafetyRule::kRenameRecordsRecoveredSource;
+  const auto scenario = [&]() -> Task<> {
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    const Location first = ChooseLocation("first", kHealthySetIndex);
+    const Location second = ChooseLocation("second", 0);
+    file_id_ = co_await MakeFile(first, "frame");
+    co_await Sleep(5s);
+    GetServer(0).Crash(CrashType::kProcess);
+    SimulatedClient& publisher = cluster_.AddClient("publisher");
+    EXPECT_TRUE(co_await Rename(publisher.GetSession(), {}, first, second, RenameMode::kReplace));
+    EXPECT_TRUE(co_await Rename(publisher.GetSession(), {}, second, published_, RenameMode::kReplace));
+    // The intent on `first` is unsettled, and set 0 loses its receipt.
+    publisher.Restart(CrashType::kPowerLoss);
+    for (const size_t index : {1, 2}) {
+      GetServer(index).Crash(CrashType::kPowerLoss);
+      GetServer(index).disk.Wipe();
+    }
+    EXPECT_TRUE(co_await GetServer(0).RecoverSet());
+    for (SimulatedServer& server : cluster_.servers) server.Start();
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+    co_await Sleep(1min);
+    EXPECT_TRUE(co_await Unlink(writer_, {}, first));
+    EXPECT_EQ(co_await ReadPublishedFile() == "frame", !GetParam());
+    if (!GetParam()) co_await ExpectIntactFileAfterRepair();
+  };
+  Run(scenario());
+}
+
+INSTANTIATE_TEST_SUITE_P(IsDisabled, LostCommitTest, testing::Bool());
+
 // The parameters are whether the names move before their removal, and the set that is repaired first.
 class TwoRevivedNamesTest : public RevivedNameTest,
                             public testing::WithParamInterface<std::tuple<bool, size_t>> {};

@@ -109,6 +109,13 @@ Task<bool> SendSlotMap(ClusterClient& cluster, size_t server_index, SlotMapReply
   co_return (co_await server.Call(request, cluster.timing.round_timeout)).has_value();
 }
 
+Task<> MergeSlotMapOfServer(ClusterClient& cluster, size_t server_index) {
+  ServerConnection server(cluster, server_index, FindCurrentAddress(cluster, server_index));
+  const Result<SlotMapReply> reply =
+      co_await server.Call(cluster.MakeSlotMapRequest(), cluster.timing.round_timeout);
+  if (reply) cluster.MergeSlotMapReply(*reply);
+}
+
 Task<size_t> AnnounceLayout(ClusterClient& cluster, std::string encoded_layout) {
   const SlotMapReply map{std::move(encoded_layout)};
   size_t stored_count = 0;

@@ -22,6 +22,8 @@ Task<Result<>> ChangeLayout(Session& session, std::function<Result<>(Layout&)> c
 
 // Sends `map` to the server, which stores it. Returns whether the server has confirmed that.
 Task<bool> SendSlotMap(ClusterClient& cluster, size_t server_index, SlotMapReply map);
+// Merges the ranges of the server's slot map that differ.
+Task<> MergeSlotMapOfServer(ClusterClient& cluster, size_t server_index);
 // Sends the layout to all servers. Returns how many have stored it. The others learn it by gossip.
 Task<size_t> AnnounceLayout(ClusterClient& cluster, std::string encoded_layout);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "client/health/pending_repair.h"
 #include "protocol/value_rules.h"
 #include "rpc/retry.h"
 
@@ -82,9 +83,11 @@ FencePolicy ChooseFencePolicy(const Intent& intent, std::optional<OperationId> o
   return own_id && *own_id < intent.id ? FencePolicy::kFenceAtOnce : FencePolicy::kWaitForOwner;
 }
 
+namespace {
+
 // Polls with reads, which take no turn in a FIFO lock and therefore do not delay the owner.
-Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& key, const Intent& intent,
-                                                  FencePolicy policy) {
+Task<Result<std::optional<Receipt>>> FindOutcome(Session& session, const Key& key, const Intent& intent,
+                                                 FencePolicy policy) {
   LogicalClock& clock = session.cluster.clock;
   clock.Observe(intent.id.clock);
   for (Retry retry(session.cluster);;) {
@@ -112,6 +115,32 @@ Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& k
     policy = FencePolicy::kFenceAtOnce;
   }
   co_return MarkNotApplied(co_await FenceIntent(session, intent));
+}
+
+// The set of the commit key may have lost the receipt, after the file had got a further name. The abort then
+// revives a name, or erases a link, on a set that awaits no repair itself.
+Task<Result<>> RecordPossibleCommit(Session& session, const Key& key, const Intent& intent) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer current, co_await session.reader.Read(key));
+  const Value& value = current->value;
+  const std::optional<Link>& link = value.GetEntry().link;
+  if (!value.intent || value.intent->id != intent.id || (!link && value.FindInode() == nullptr)) co_return {};
+  CountBranch("abort of a possibly lost commit recorded");
+  const Key inode_key = link ? MakeInodeKey(link->file_id) : key;
+  co_return MarkNotApplied(co_await session.proposer.Update(inode_key, [&](Proposal& proposal) -> Result<> {
+    RecordRevivedName(session, proposal, intent.commit_key);
+    return {};
+  }));
+}
+
+}  // namespace
+
+Task<Result<std::optional<Receipt>>> DecideIntent(Session& session, const Key& key, const Intent& intent,
+                                                  FencePolicy policy) {
+  CO_ASSIGN_OR_RETURN(std::optional<Receipt> receipt, co_await FindOutcome(session, key, intent, policy));
+  if (!receipt && MayBeRevivedName(session, intent.commit_key) &&
+      IsEnabled(SafetyRule::kRenameRecordsRecoveredSource))
+    CO_RETURN_IF_ERROR(co_await RecordPossibleCommit(session, key, intent));
+  co_return receipt;
 }
 
 Task<std::unique_ptr<FifoLock>> WaitInOperationQueue(Session& session, Key key) {

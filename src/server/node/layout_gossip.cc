@@ -69,7 +69,9 @@ Task<> LayoutGossip::VisitServers() {
   for (size_t index = scheduler.DrawRandom() % map.GetServerCount();;
        index = (index + 1) % map.GetServerCount()) {
     if (index == own_index || map.IsServerRemoved(index)) continue;
-    co_await SendSlotMap(cluster_, index, {map.encoded_layout});
+    // Two slot maps can differ although their versions are equal.
+    if (co_await SendSlotMap(cluster_, index, {map.encoded_layout}) && cluster_.GetSlotMap().GetVersion() > 0)
+      co_await MergeSlotMapOfServer(cluster_, index);
     co_await scheduler.Sleep(cluster_.timing.reachability_interval);
   }
 }

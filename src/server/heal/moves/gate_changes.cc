@@ -207,15 +207,21 @@ Task<Result<>> CancelImport(MoveContext& context, MoveIdentity move) {
     gate.move_id = move.move_id + 1;
     return true;
   };
+  size_t owner_index = move.source_index;
   const auto cancel = [&](SlotGate& gate) {
     if (!HasState(gate, GateState::kImporting, move.move_id)) return false;
     MarkCancelled(gate);
+    gate.other_set_index = static_cast<uint32_t>(owner_index);
     return true;
   };
   if (!context.GetCluster().map.IsSetRemoved(move.source_index)) {
     CO_ASSIGN_OR_RETURN(const GateUpdate source,
                         co_await UpdateGate(context, move.source_index, move.slot, skip_move_id));
-    if (source.gate.move_id <= move.move_id) co_return MakeStaleGateError(move.source_index);
+    // A source that has lost the claim in a recovery may have used its id for a move to another set.
+    const bool is_id_reused = HasState(source.gate, GateState::kMoved, move.move_id) &&
+                              source.gate.other_set_index != move.destination_index;
+    if (is_id_reused) owner_index = source.gate.other_set_index;
+    if (source.gate.move_id <= move.move_id && !is_id_reused) co_return MakeStaleGateError(move.source_index);
   }
   CO_RETURN_IF_ERROR(co_await ChangeGate(context, move.destination_index, move.slot, cancel));
   CountBranch("move: cancelled");
