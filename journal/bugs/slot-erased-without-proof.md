@@ -20,6 +20,6 @@ the owner's state wins, as for any rollback. A spare of an abandoned history sti
 
 **Tests.** `simulator --recoveries` fails without `ErasureIsRecorded` or `ReleaseReadsOwnerGate`. The scripts `gates/restored_import_is_erased.py` and `protocol/restored_sets_erase_their_only_copy.py` pass.
 The simulator also found that a restored destination kept its grace period for ever if the slot had begun to return to its source. Gate recovery now ends it.
-It also found an import that could never be cancelled, because its recovered source had used the same move id for another set.
+It also found an import that could never be cancelled, because its recovered source had used the same move id for another set (`ReusedMoveIdTest`).
 
 **Cost.** One read and one write of a gate for each released slot.

@@ -134,7 +134,7 @@ TEST_P(KeptFilesTest, OpenCancelsADeletionThatHasBeenDecided) {
     EXPECT_TRUE(co_await Unlink(admin_, {}, location_));
     co_await Sleep(9500ms);
     for (size_t index = 0; index < kReplicaCount; ++index) GetMember(0, index).host.SetFrozen(true);
-    co_await Sleep(2500ms);
+    co_await hooks_.WaitForBranch("collector asks the set of a revived name");
     EXPECT_TRUE(co_await OpenFile());
     for (size_t index = 0; index < kReplicaCount; ++index) GetMember(0, index).host.SetFrozen(false);
     co_await Sleep(30s);

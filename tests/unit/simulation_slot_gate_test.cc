@@ -557,7 +557,11 @@ TEST_P(SimulatedGateRuleTest, DelayedCollectorDeletesNothingAtTheDestination) {
     co_await Sleep(9500ms);
     co_await SetSlotTargets(session_, {slot_}, kDestination);
     for (SimulatedServer* server : GetServers(0)) server->host.SetFrozen(true);
-    co_await Sleep(2s);
+    while (hooks_.inject_fault) co_await Sleep(1ms);
+    bool has_decided = false;
+    hooks_.fault_branch = "collector asks the set of a revived name";
+    hooks_.inject_fault = [&] { has_decided = true; };
+    while (!has_decided) co_await Sleep(1ms);
     GetServers(kSource)[2]->host.SetFrozen(false);
     while ((co_await ReadSlotGate(session_, kDestination, slot_)).value().state != GateState::kOwned)
       co_await Sleep(10ms);

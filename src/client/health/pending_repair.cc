@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "register/membership_proposer.h"
 
 namespace mendfs {
@@ -78,6 +79,7 @@ Task<Result<bool>> IsKeptForRepair(Session& session, const Key& inode_key, const
   for (const Slot slot : inode != nullptr ? ListRecoveredNameSlots(*inode) : std::vector<Slot>()) {
     const Key key = MakeInodeKey(MakeFileId(0, 1, slot));
     slots.push_back(slot);
+    CountBranch("collector asks the set of a revived name");
     // The known membership may be from before the recovery.
     if (!AwaitsRepair(session.cluster.GetSetOfKey(key).GetMembership()))
       CO_RETURN_IF_ERROR(co_await session.reader.Read(key));
