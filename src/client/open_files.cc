@@ -144,9 +144,10 @@ Task<Result<>> OpenFiles::RequireReport(FileId file_id) {
 Task<Result<>> OpenFiles::RequireReportAfterChange(FileId file_id, TimePoint start_time) {
   Result<> result = co_await RequireReport(file_id);
   // After a pause, another client may have removed the file long before its report.
-  if (result && session_.scheduler.GetTime() > start_time + session_.cluster.timing.round_timeout)
+  if (result && session_.scheduler.GetTime() > start_time + session_.cluster.timing.round_timeout) {
     result =
         (co_await ConfirmOpen(session_, file_id, /*expects_read=*/false)).map([](const SnapshotPointer&) {});
+  }
   if (result) co_return {};
   co_return MakeError(EIO, "file {:x} was created, but cannot be kept open: {}", file_id,
                       FormatError(result.error()));

@@ -54,9 +54,10 @@ Task<> LogServerIncidents(HealContext& context, const PeerMonitor& peers, Incide
     Faults faults;
     AddDiskFaults(context.replica, faults);
     AddPeerFaults(context, peers, faults);
-    if (context.replica.gates.AreUnverified())
+    if (context.replica.gates.AreUnverified()) {
       faults[std::string(kUnverifiedGatesSubject)] =
           "is unconfirmed, so this server serves nothing; its log has the cause";
+    }
     peers.GetDivergedReplicas().AddFaults(faults);
     log.Update(faults, context.scheduler.GetTime());
   }

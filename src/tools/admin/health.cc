@@ -113,9 +113,10 @@ std::optional<std::string> FindOutage(std::span<const ServerBacklog> members, si
     return fmt::format("set {} refuses reads and writes: {} of its {} servers vote", set_index, voting_count,
                        kReplicaCount);
   }
-  if (std::cmp_less(std::ranges::count_if(members, ServesSlots), kQuorumSize))
+  if (std::cmp_less(std::ranges::count_if(members, ServesSlots), kQuorumSize)) {
     return fmt::format("set {} refuses reads and writes until all other sets have confirmed its slots",
                        set_index);
+  }
   const auto is_usable = [](const ServerBacklog& member) {
     return member.IsVoting() && (!member.probe_error || member.probe_error->code == kNeedsSmallPacketsCode);
   };
