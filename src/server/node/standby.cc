@@ -241,16 +241,18 @@ class Standby {
       }
       co_return;
     }
-    // A former machine of this server would otherwise displace the present one during its reboot.
-    const std::array<size_t, 2> peer_indexes = GetPeerServerIndexes(member_index);
-    if (const Result<> reachable = co_await RequestConnections(survey_, peer_indexes); !reachable) {
-      if (!std::exchange(has_logged_reachability_, true))
-        spdlog::warn("this server does not join its set yet, because {}", reachable.error().message);
-      co_return;
-    }
     // A store that was set aside must not block its own replacement.
     const bool has_old_stores =
         (co_await disk_.ReadOwnerLabels()).value_or(std::vector<std::string>()).size() > 1;
+    // A former machine of this server would otherwise displace the present one during its reboot.
+    if (has_old_stores || has_logged_duplicate_) {
+      const std::array<size_t, 2> peer_indexes = GetPeerServerIndexes(member_index);
+      if (const Result<> reachable = co_await RequestConnections(survey_, peer_indexes); !reachable) {
+        if (!std::exchange(has_logged_reachability_, true))
+          spdlog::warn("this server does not join its set yet, because {}", reachable.error().message);
+        co_return;
+      }
+    }
     const uint64_t possible_bytes = has_old_stores ? space.capacity_bytes : ComputePossibleBytes(store_);
     if (required_bytes <= possible_bytes) {
       required_capacity_bytes_ = 0;
