@@ -15,4 +15,12 @@
 | `fsck` reported the usage of 0.3.0's servers. | They count holes. | Below feature level 1, a higher count of bytes passes. |
 | A backup on two file systems took two files for one. | It compared inode numbers without the device. | It compares both. |
 
-**Tests.** The scripts of eight finds. Those of the import step and of the previous release were run by hand. One lead stays: an `rm -r` that was stopped once removed 36 files after a move, probably accepts that had passed the check and were not yet sent.
+An independent model-run test of the mount then found three more:
+
+| symptom | cause | fix |
+|---|---|---|
+| After `touch`, a file whose mapped pages had been discarded could be published. | Without `buffered_writes`, every open for writing ended the failure. | The same rule as with that option. |
+| A file that another mount had written again could not be renamed. | Only the mount's own calls ended the failure. | So does a first blob that another client has written later. |
+| `chmod` of `.` worked outside the subdirectory. | Only lookups and `opendir` were checked. | So are listings and changes of attributes. |
+
+**Tests.** Those three scripts. The scripts of eight finds. Those of the import step and of the previous release were run by hand. One lead stays: an `rm -r` that was stopped once removed 36 files after a move, probably accepts that had passed the check and were not yet sent.

@@ -3,6 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
+
 #include "fuse/counters.h"
 #include "fuse/mount.h"
 #include "fuse/request.h"
@@ -60,6 +63,13 @@ Task<Result<>> ResolveRootForRequest(Adapter& adapter, std::string operation, st
     spdlog::warn("{}", FormatError(result.error()));
   }
   co_return result;
+}
+
+bool MayLeaveMountRoot(const Request& request, NodeId node_id, std::string_view operation) {
+  constexpr std::array<std::string_view, 5> kOperations{"opendir", "readdir", "setattr", "setxattr",
+                                                        "removexattr"};
+  return request.adapter.nodes.GetRootId() != kRootId && std::ranges::count(kOperations, operation) > 0 &&
+         request.GetNode(node_id).directory_attributes != nullptr;
 }
 
 Task<bool> HasLeftMountRoot(const Request& request, NodeId directory_node_id) {

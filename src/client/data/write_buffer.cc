@@ -1,6 +1,8 @@
 #include "client/data/write_buffer.h"
 
 #include "base/test_hooks.h"
+#include "client/data/pages.h"
+#include "client/inodes.h"
 #include "client/projects/quota.h"
 
 namespace mendfs {
@@ -19,12 +21,24 @@ bool WriteBuffer::HasSpaceFor(const BufferedWriter& writer, size_t byte_count) c
          session_.cluster.GetSetOfKey(MakeInodeKey(writer.file_id)).HasSpace(SpaceNeed::kData);
 }
 
-Result<> WriteBuffer::CheckNoWriteIsLost(FileId file_id) const {
-  const auto failure = failures_.find(file_id);
-  if (failure == failures_.end()) return {};
-  const int code = failure->second == ENOSPC || failure->second == EDQUOT ? failure->second : EIO;
-  return MakeError(code, "a buffered write to file {} has failed, and it has not been written again",
-                   file_id);
+void WriteBuffer::RecordFailure(FileId file_id, int error_code) {
+  failures_[file_id] = {error_code == ENOSPC || error_code == EDQUOT ? error_code : EIO,
+                        session_.cluster.clock.Tick()};
+}
+
+Task<Result<>> WriteBuffer::CheckIsRewritten(FileId file_id) {
+  const Failure failure = failures_.at(file_id);
+  CO_ASSIGN_OR_RETURN(const InodePointer inode, co_await ReadInode(session_, file_id));
+  const Result<Extents> extents =
+      co_await LoadExtents(session_, MakeInodeKey(file_id), inode->extent_map, {0, 1});
+  for (const Extent& extent : extents.value_or(Extents())) {
+    const Ballot ballot = extent.blob.value_or(BlobId()).version.ballot;
+    if (ballot.proposer == session_.proposer.GetId() || ballot.clock <= failure.clock) continue;
+    ForgetFailure(file_id);
+    co_return {};
+  }
+  co_return MakeError(failure.error_code, "a write to file {} was lost, and it has not been written again",
+                      file_id);
 }
 
 Result<> WriteBuffer::AddWrite(const std::shared_ptr<BufferedWriter>& writer, const Credentials& credentials,

@@ -55,9 +55,12 @@ class WriteBuffer {
   // Empty unless the file has exactly one write, which is unconditional and has not been sealed.
   std::optional<UnsentWrite> FindUnsentWrite(FileId file_id) const;
 
-  // Fails with the error of a lost write, which outlives its descriptor, until ForgetFailure.
-  Result<> CheckNoWriteIsLost(FileId file_id) const;
-  void RecordFailure(FileId file_id, int error_code) { failures_[file_id] = error_code; }
+  // The failure of a write outlives its descriptor, until ForgetFailure.
+  bool HasLostWrite(FileId file_id) const { return failures_.contains(file_id); }
+  void RecordFailure(FileId file_id, int error_code);
+  // Fails with that error, unless another client has since written the file from its start.
+  // REQUIRES: HasLostWrite.
+  Task<Result<>> CheckIsRewritten(FileId file_id);
   // For a file that is being written again.
   void ForgetFailure(FileId file_id) { failures_.erase(file_id); }
 
@@ -70,6 +73,11 @@ class WriteBuffer {
     std::string bytes;
     TimePoint deadline;
     bool is_sealed = false;  // Takes no more bytes.
+  };
+
+  struct Failure {
+    int error_code = 0;
+    Clock clock = 0;
   };
 
   struct File {
@@ -88,7 +96,7 @@ class WriteBuffer {
 
   Session& session_;
   absl::flat_hash_map<FileId, std::shared_ptr<File>> files_;
-  absl::flat_hash_map<FileId, int> failures_;  // Error codes.
+  absl::flat_hash_map<FileId, Failure> failures_;
   size_t buffered_bytes_ = 0;
   uint64_t revision_count_ = 0;
   Signal write_finished_;

@@ -41,10 +41,6 @@ Task<Result<>> HandleOpendir(Request& request, fuse_ino_t node_id, FileInfo info
   const FileId directory_id = request.GetFileId(node_id);
   // A reload of a file's attributes opens the mount point, and must not depend on the root's set.
   if (!request.adapter.notifier.HasThread(request.GetThreadId())) {
-    if (co_await HasLeftMountRoot(request, node_id)) {
-      fuse_reply_err(request.handle, ESTALE);
-      co_return {};
-    }
     CO_RETURN_IF_ERROR(co_await CheckAccess(request.session, request.credentials, directory_id, R_OK));
     co_await request.adapter.leases.RefreshDirectory(directory_id);
   }

@@ -114,12 +114,9 @@ fuse_file_info AddOpenFile(const Request& request, NodeId node_id, const fuse_fi
                 .opened_version = version,
                 .keep_open = request.session.KeepOpen(file_id),
                 .executable_use = std::move(executable_use)};
-  if (request.adapter.buffers_writes) {
-    const bool follows_failure = !request.adapter.write_buffer.CheckNoWriteIsLost(file_id);
+  const bool follows_failure = request.adapter.write_buffer.HasLostWrite(file_id);
+  if (request.adapter.buffers_writes || follows_failure)
     file.writer = std::make_shared<BufferedWriter>(file_id, project_id, follows_failure);
-  } else if (HasFlag(info, O_ACCMODE)) {
-    request.adapter.write_buffer.ForgetFailure(file_id);
-  }
   if (HasFlag(info, O_ACCMODE)) {
     std::weak_ptr<WriterState>& writers = request.GetNode(node_id).writers;
     file.writers = writers.expired() ? std::make_shared<WriterState>() : writers.lock();

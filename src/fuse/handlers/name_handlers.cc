@@ -232,7 +232,8 @@ Task<Result<>> HandleSymlink(Request& request, fuse_ino_t parent, const char* na
 Task<Result<>> WaitForPublishedContent(Adapter& adapter, NodeId node_id) {
   const FileId file_id = adapter.nodes.GetFileId(node_id);
   CO_RETURN_IF_ERROR(co_await adapter.write_buffer.Flush(file_id));
-  CO_RETURN_IF_ERROR(adapter.write_buffer.CheckNoWriteIsLost(file_id));
+  if (adapter.write_buffer.HasLostWrite(file_id))
+    CO_RETURN_IF_ERROR(co_await adapter.write_buffer.CheckIsRewritten(file_id));
   co_return co_await WaitForPublishedPages(adapter, node_id);
 }
 
