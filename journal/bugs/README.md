@@ -21,6 +21,12 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [An unlink in a sticky directory waited 2 s for itself](sticky-unlink-waits-for-itself.md)
 - [One receipt that needed a dead set failed racing renames on a healthy one](stuck-receipt-fails-renames.md)
 - [One undecided directory move blocked all others](undecided-move-blocks-all-moves.md)
+- [A `link` that failed raised the link count](failed-link-raises-link-count.md)
+- [A `mkdir` at the start of an outage broke the listing of a healthy directory](listing-needs-sets-of-new-names.md)
+- [A paused call committed long after a `chmod`, and skipped a new trash](paused-call-uses-old-directory.md)
+- [A repetition after an outage tore a frame, or appended a block twice](retry-after-eio-corrupts-file.md)
+- [Three ways to ESTALE for a live file](stale-answers-for-live-files.md)
+- [A stalled thread left an old name in the kernel](stalled-thread-caches-old-name.md)
 
 ## Directory times and link counts
 
@@ -45,6 +51,8 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A directory's inode kept the summary of an open rename](summary-of-open-rename.md)
 - [Three different lists of changes were published for ever](three-different-summaries.md)
 - [Unsettled renames hid an rmdir from its directory's times](unsettled-renames-overtake-rmdir.md)
+- [The settling of a dead client's change overrode a directory's set time](late-change-overrides-set-time.md)
+- [A move dropped the stamps that a rebuild had copied](move-drops-copied-stamps.md)
 
 ## File locks
 
@@ -60,6 +68,8 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A lock outlived the last copy of its `FileHandle`](lock-outlives-handle.md)
 - [An evicted holder in another PID namespace changed its successor's files](lost-lock-in-container.md)
 - [An undecided change blocked the later holders of its lock (partly open)](undecided-change-blocks-later-lock-holders.md)
+- [Four errors of locks and running binaries](locks-beside-outages.md)
+- [One process's lost lock raised SIGBUS in others](lost-lock-kills-bystanders.md)
 
 ## Databases
 
@@ -107,6 +117,13 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [After a truncation or a hole within a mapped page, its writeback undid foreign writes](truncation-hides-mapped-page.md)
 - [An unsaved page of a new file failed the rename of every directory](unsaved-page-fails-unrelated-rename.md)
 - [A mount without root, or one that had been moved, could not lower the cached size](user-mount-keeps-old-size.md)
+- [A buffered write was lost, and its file was published](buffered-write-is-lost-unnoticed.md)
+- [A cached read ended early without an error](cached-read-ends-early.md)
+- [A fault in the last page raised SIGBUS beside a truncation](last-page-fault-raises-sigbus.md)
+- [Mapped pages beyond a quota blocked reads and renames for good](mapped-pages-beyond-quota.md)
+- [Page leases failed with many files, many pages, or writers that also map](page-leases-fail-at-scale.md)
+- [Kernel caches that stay outdated](remaining-kernel-caches.md)
+- [A repack counted as a write, and a lock as new bytes](repack-counts-as-write.md)
 
 ## Open files and executables
 
@@ -122,6 +139,8 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [`open` returned a file that was deleted during a pause](open-returns-deleted-file.md)
 - [An `open` at the start of an outage could overwrite a running binary](outage-skips-text-busy.md)
 - [A running binary could be overwritten under its new name](second-inode-escapes-text-busy.md)
+- [One open file kept all orphans of a moved slot, sometimes for ever](move-keeps-all-orphans.md)
+- [The collector deleted open files whose reports it lacked](open-file-deleted-without-report.md)
 
 ## Permissions
 
@@ -132,6 +151,7 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A path was checked against a directory's previous mode](search-uses-previous-mode.md)
 - [`chmod` from another PID namespace silently dropped the set-gid bit](setgid-bit-dropped-silently.md)
 - [On a user's mount, root lacked `CAP_SYS_ADMIN` and `CAP_FSETID`](user-mount-ignores-root-capabilities.md)
+- [`root_squash` and `subdirectory` allowed what their page denies](mount-options-allow-too-much.md)
 
 ## Starting and running a mount
 
@@ -152,6 +172,8 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A stalled syslog daemon hung the mount](stalled-log-hangs-mount.md)
 - [A job at its user's process limit killed that user's mount](thread-limit-kills-mount.md)
 - [Some calls succeeded after a buffered write had been lost](write-succeeds-after-failed-buffered-write.md)
+- [A repeated mount uncovered the local directory](replaced-mount-uncovers-local-directory.md)
+- [The shipped gateways served the local disk, listed nothing in an outage, and ignored ACLs](shipped-gateways.md)
 
 ## The library
 
@@ -198,6 +220,7 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A host's second address was never tried if the first dropped packets](silent-first-address.md)
 - [A slow link or a saturated client looked like an outage](slow-transfers-look-like-an-outage.md)
 - [Waits added up behind an inode's lock in the kernel](waits-add-up-behind-inode-lock.md)
+- [An old outage or one flipped bit gave EROFS](stale-outage-and-damaged-handshake.md)
 
 ## Repair and cleanup
 
@@ -226,6 +249,10 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [After a power cut, an intact server never voted](starting-server-refuses-blobs.md)
 - [The tests left their volatile watermarks in /dev/shm](tests-leave-volatile-watermarks.md)
 - [A server died of SIGBUS on its watermark](watermark-sigbus.md)
+- [A formatted disk finalized an upgrade, or served an empty set](formatted-stores.md)
+- [The death of one machine stopped a rebooting peer](reboot-beside-dead-witness.md)
+- [Commands gave up acknowledged writes, and one wait had no end](skipped-and-adopted-stores.md)
+- [A shutdown gave up its seal](unsealed-shutdowns.md)
 
 ## Damage and full disks
 
@@ -255,6 +282,10 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A power cut tore RocksDB's MANIFEST, and the server discarded its store](torn-manifest.md)
 - [A full disk and a dead peer made files unreadable](undecided-change-on-full-disk.md)
 - [One zeroed sector after a power cut lost an acknowledged write](zeroed-sector-after-power-cut.md)
+- [One bad block erased a whole MiB](damaged-blob-erased-whole.md)
+- [A dead disk was not reported on XFS, or under systemd](dead-disks-unreported.md)
+- [The space of deleted files stayed used on a busy set](garbage-counted-as-used.md)
+- [A write delay outlasted its checkpoint](write-delay-outlasts-checkpoint.md)
 
 ## Spares and membership
 
@@ -278,6 +309,8 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [Two spares of one host joined the same set if they had no `failure_domain`](spares-of-one-host-join-one-set.md)
 - [A member that could not open connections was never replaced](starting-member-never-replaced.md)
 - [A server that accepted no connections evicted its successor again and again](unreachable-member-evicts-spare.md)
+- [Four operator's procedures that went wrong](operator-procedures.md)
+- [A small spare filled its set, and a slow member could not be replaced](tight-spare-and-slow-member.md)
 
 ## Disaster recovery: `adopt`, `recover` and `repair`
 
@@ -317,6 +350,12 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [After `server recover`, `server replace` could not give a lost member's index to a spare](replace-refused-after-recover.md)
 - [A disk replacement ended the postponement of deletions](replacement-drops-repair-mark.md)
 - [A set that was restored to an older epoch got no spares](restored-set-has-old-epoch.md)
+- [An unlink after a recovery deleted a file that had another name](abort-revives-name-on-healthy-set.md)
+- [An adopted set stopped beside the outage of another](adopted-set-verifies-at-each-start.md)
+- [`repair` left published frames in the trash, and projects without one](repair-misjudges-the-trash.md)
+- [A restore served with a file that lacked sets, or hid one](restore-with-outdated-configuration.md)
+- [An unlink in a returned slot deleted a published file](returned-slot-lacks-repair-mark.md)
+- [A restored cluster erased the only copy of a slot](slot-erased-without-proof.md)
 
 ## Commands, status and configuration
 
@@ -353,3 +392,27 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [`get` and `put` exited with 0 after a torn copy](torn-copy.md)
 - [Traffic had no keyed integrity check by default](unprotected-traffic-default.md)
 - [`status` called working members behind after a peer's reboot](working-members-called-behind.md)
+- [`get -a` and `put -a` exited with 0 without a complete copy](archive-reports-false-success.md)
+- [A restored backup rolled a database back](backup-revives-removed-files.md)
+- [`fsck` hid the lost data of a file that was changing](fsck-hides-lost-data.md)
+- [`heal wait` reported success beside a dead server](heal-wait-ends-early.md)
+- [Ten bugs beside the fixes of archive copies and quotas](neighbours-of-archive-and-quota-fixes.md)
+- [`mendfs rm -r` removed frames of a directory that had moved out](rm-removes-moved-frames.md)
+
+## Projects and the trash
+
+- [A removed file with lost data kept its set degraded](damaged-file-in-trash-blocks-heal.md)
+- [A new keeper took 1,700 MiB for 10,000 projects](keeper-starts-all-projects-at-once.md)
+- [A restore gave access, passed quotas and dropped a project's settings](restore-gives-access.md)
+- [A restore revived an SQLite journal, which undid a commit](restore-revives-removed-files.md)
+- [The purge for space repeated itself, or never started](space-purge-deletes-too-much.md)
+- [Programs could see the links in the trash](trash-counts-as-links.md)
+- [Items of the trash expired early, and a wrong clock hid them](trash-expires-early.md)
+- [The search of the trash lost a project, crashed, or failed beside jobs](trash-search-loses-paths.md)
+- [Quotas counted holes, and missed unnamed files](usage-misses-or-invents-bytes.md)
+
+## Growth
+
+- [Slot maps with equal versions were never merged](equal-slot-maps-never-merge.md)
+- [A move filled its destination for good](import-fills-destination.md)
+- [A paused import kept its set degraded](paused-import-keeps-set-degraded.md)
