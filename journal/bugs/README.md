@@ -53,6 +53,7 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [Unsettled renames hid an rmdir from its directory's times](unsettled-renames-overtake-rmdir.md)
 - [The settling of a dead client's change overrode a directory's set time](late-change-overrides-set-time.md)
 - [A move dropped the stamps that a rebuild had copied](move-drops-copied-stamps.md)
+- [`stat` returns a directory's old time during a partition (open)](directory-time-in-a-partition.md)
 
 ## File locks
 
