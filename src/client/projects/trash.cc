@@ -205,9 +205,10 @@ Task<Result<>> AddPinnedRecord(Session& session, FileId trash_directory_id, cons
   CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
                       co_await session.reader.Read(MakeInodeKey(removal.file_id)));
   Duration window = Duration(std::chrono::seconds(removal.trash_seconds)) / kPinsPerRetention;
-  if (const Inode* inode = snapshot->value.FindInode(); inode != nullptr && !inode->trash_link_ids.empty())
+  if (const Inode* inode = snapshot->value.FindInode(); inode != nullptr && !inode->trash_link_ids.empty()) {
     window =
         std::min(window, session.cluster.clock.GetAge(inode->trash_link_ids.front().clock) / kPinsPerLinkAge);
+  }
   pin.clock += std::max(window, session.cluster.timing.lease_duration).count();
   if (IsEnabled(SafetyRule::kTrashRecordNeedsPin)) {
     const Result<> result =

@@ -19,9 +19,10 @@ TrashItem MakeTrashItem(Location location, const Link& link, Removal removal) {
   // unknown, and a rollback journal is the one file that must not return in that doubt.
   if (removal.remover_id == 0) {
     const std::vector<std::string> parts = absl::StrSplit(location.name, '-');
-    if (parts.size() > 1 && absl::SimpleHexAtoi(parts[1], &removal.remover_id))
+    if (parts.size() > 1 && absl::SimpleHexAtoi(parts[1], &removal.remover_id)) {
       removal.is_by_creator =
           removal.remover_id == removal.link_id.proposer && removal.name.ends_with("-journal");
+    }
   }
   TrashItem item{std::move(location), link.file_id, link.type, std::move(removal)};
   item.time = item.removal.time;
