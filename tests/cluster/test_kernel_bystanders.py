@@ -8,7 +8,7 @@ import pytest
 
 from kernel_support import start_steps
 from lock_support import evict_lock
-from posix_support import requires_shared_mappings
+from posix_support import open_descriptor, requires_shared_mappings
 from test_kernel_read_fences import (assert_next_step_raises_sigbus, disable_crash_reports, map_path,
                                      overwrite_file, read_mapping_in_process)
 
@@ -59,3 +59,29 @@ def test_later_process_maps_the_changed_file_of_an_evicted_one(cluster, writer_i
             assert run_reader_step() == b"new"
             assert_next_step_raises_sigbus(run_holder_step, process_id)
             assert run_reader_step() == b"new"
+
+
+def test_process_that_has_given_up_its_lost_lock_sees_the_changes_of_later_openers(cluster):
+    def map_beside_lock():
+        disable_crash_reports()
+        lock = os.open(mount / "lock", os.O_RDONLY)
+        fcntl.lockf(lock, fcntl.LOCK_SH)
+        mapping = map_path(mount / "data")
+        yield mapping[0]
+        os.close(lock)
+        while True:
+            yield mapping[0]
+
+    mount, other_mount = cluster.mounts
+    for name in ("lock", "data"):
+        (other_mount / name).write_bytes(bytes(1))
+    with start_steps(map_beside_lock()) as run_step:
+        assert run_step() == 0
+        evict_lock(cluster.get_process_id("mount", 0), other_mount / "lock")
+        with open_descriptor(mount / "data") as descriptor, mmap.mmap(descriptor, 0) as mapping:
+            for value in range(1, 100, 2):
+                os.pwrite(descriptor, bytes([value]), 0)
+                assert run_step() == value
+                mapping[0] = value + 1
+                mapping.flush()
+                assert run_step() == value + 1

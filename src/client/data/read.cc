@@ -11,7 +11,7 @@ Task<Result<Buffer>> Read(Session& session, FileId file_id, uint64_t offset, uin
   Buffer bytes;
   CO_RETURN_IF_ERROR(
       co_await ReadContent(session, file_id, fence, [&](const SnapshotPointer& snapshot) -> Task<Result<>> {
-        if (read_version != nullptr) *read_version = GetContentVersion(*snapshot->value.FindInode());
+        if (read_version != nullptr) *read_version = GetWriteVersion(*snapshot->value.FindInode());
         CO_ASSIGN_OR_RETURN(bytes,
                             co_await session.read_cache.Read(file_id, snapshot, {offset, offset + length}));
         co_return {};

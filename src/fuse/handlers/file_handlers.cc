@@ -17,7 +17,6 @@
 #include "fuse/conversions.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/page_cache/cached_reads.h"
-#include "fuse/page_cache/isolated_nodes.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/request.h"
@@ -104,6 +103,21 @@ Result<> CheckNoOtherOpenNode(const Request& request, NodeId node_id) {
   return MakeError(ESTALE);
 }
 
+// The repetition of an open through a bind mount, a link in /proc or a file handle has the same node again.
+// If it only reads, its node is then isolated instead of refused. REQUIRES: as for CheckNoOtherOpenNode.
+Result<> AdmitOpen(const Request& request, NodeId node_id, const fuse_file_info& info) {
+  NodeState& node = request.GetNode(node_id);
+  const bool is_repeated = std::exchange(request.GetThreadHistory().refused_node_id, node_id) == node_id;
+  RETURN_IF_ERROR(CheckNodeIsAttached(request, node_id, is_repeated));
+  const bool may_isolate = is_repeated && !HasFlag(info, O_ACCMODE) && node.pin == nullptr &&
+                           node.writers.expired() && request.GetThreadId() != LeaseExport::kUnknownThreadId;
+  if (!may_isolate) RETURN_IF_ERROR(CheckNoOtherOpenNode(request, node_id));
+  node.is_isolated =
+      request.adapter.nodes.FindOpenNode(request.GetFileId(node_id)).value_or(node_id) != node_id;
+  request.GetThreadHistory().refused_node_id = 0;
+  return {};
+}
+
 // Returns the fields of the reply. No release follows a reply that fails.
 fuse_file_info AddOpenFile(const Request& request, NodeId node_id, const fuse_file_info& info,
                            ExecutableUse executable_use, FileId project_id, ContentVersion version = {}) {
@@ -182,14 +196,12 @@ Task<Result<>> HandleOpen(Request& request, fuse_ino_t node_id, FileInfo info) {
     CO_RETURN_IF_ERROR(co_await OutdatePinnedNodes(request.adapter, request.GetFileId(node_id)));
     if (was_pinned) co_return MakeError(ESTALE);
   }
-  CO_RETURN_IF_ERROR(CheckNodeIsAttached(request, node_id));
-  CO_RETURN_IF_ERROR(CheckNoOtherOpenNode(request, node_id));
-  request.GetNode(node_id).is_isolated = false;
-  CO_ASSIGN_OR_RETURN(const bool is_cached, TryAddCachedHandle(request, node_id, *info, snapshot));
+  CO_RETURN_IF_ERROR(AdmitOpen(request, node_id, *info));
+  CO_ASSIGN_OR_RETURN(const bool is_cached, node.is_isolated
+                                                ? Result<bool>(false)
+                                                : TryAddCachedHandle(request, node_id, *info, snapshot));
   fuse_file_info reply = AddOpenFile(request, node_id, *info, std::move(executable_use), inode->project_id,
-                                     GetContentVersion(*inode));
-  if (HasFlag(*info, O_ACCMODE))
-    co_await DropPagesOfIsolatedNodes(request.adapter, request.GetFileId(node_id));
+                                     GetWriteVersion(*inode));
   reply.keep_cache = node.has_unleased_pages ? 0 : 1;
   reply.direct_io = is_cached ? 0 : 1;
   if (fuse_reply_open(request.handle, &reply) != 0) RemoveOpenFile(request.adapter, node_id, reply.fh);
@@ -245,7 +257,6 @@ Task<Result<>> HandleCreate(Request& request, fuse_ino_t parent, std::string nam
   const fuse_file_info reply = AddOpenFile(request, node_id, *info, std::move(executable_use), project_id);
   request.GetNode(node_id).created_parent_id = parent;
   RecordFileName(request.GetNode(node_id), location.name);
-  co_await DropPagesOfIsolatedNodes(request.adapter, attributes->file_id);
   if (fuse_reply_create(request.handle, &entry, &reply) != 0) {
     RemoveOpenFile(request.adapter, node_id, reply.fh);
     request.adapter.nodes.DropReferences(node_id, 1);

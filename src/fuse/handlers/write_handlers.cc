@@ -15,6 +15,7 @@
 #include "fuse/caller/split_calls.h"
 #include "fuse/conversions.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/page_cache/isolated_nodes.h"
 #include "fuse/page_cache/local_writes.h"
 #include "fuse/page_cache/node_updates.h"
 #include "fuse/page_cache/resizes.h"
@@ -157,6 +158,7 @@ bool MayBufferWrite(const Request& request, NodeId node_id, const FileInfo& info
   if ((node.permissions.value_or(Permissions()).mode & (S_ISUID | S_ISGID)) != 0) return false;
   // A buffered write neither updates the hashes of pages, nor checks the locks of other files.
   return node.page_read_count == 0 && node.writers.lock()->cached_pages.empty() &&
+         !HasIsolatedNode(request.adapter, request.GetFileId(node_id)) &&
          ListLockGuards(request, request.GetFileId(node_id), info).empty();
 }
 

@@ -115,7 +115,7 @@ void UnpinNode(NodeState& node) {
   node.pin.reset();
 }
 
-Result<> CheckNodeIsAttached(const Request& request, NodeId node_id) {
+Result<> CheckNodeIsAttached(const Request& request, NodeId node_id, bool is_repeated) {
   const NodeState& node = request.GetNode(node_id);
   if (node.pin != nullptr && node.pin->is_detached) return MakeError(ESTALE);
   const FileId file_id = request.GetFileId(node_id);
@@ -124,11 +124,7 @@ Result<> CheckNodeIsAttached(const Request& request, NodeId node_id) {
   // node.
   const bool is_superseded =
       node.was_detached && node.handle_count == 0 && IsFileUncached(request.adapter, file_id);
-  // A bind mount and a link in /proc lead here again.
-  if ((node.is_isolated || is_superseded) &&
-      std::exchange(request.GetThreadHistory().refused_node_id, node_id) != node_id)
-    return MakeError(ESTALE);
-  return {};
+  return MakeResult((node.is_isolated || is_superseded) && !is_repeated ? ESTALE : 0);
 }
 
 bool ConfirmPinnedVersion(Adapter& adapter, NodeId node_id, const SnapshotPointer& snapshot) {
@@ -146,6 +142,11 @@ bool ConfirmPinnedVersion(Adapter& adapter, NodeId node_id, const SnapshotPointe
 }
 
 Task<> DetachChangedNode(Adapter& adapter, const Attributes& attributes) {
+  // A bind mount or a file handle keeps the first node, so lookups return to it.
+  for (const NodeId id : adapter.nodes.GetNodeIds(attributes.file_id)) {
+    bool& was_detached = adapter.nodes.GetState(id).was_detached;
+    was_detached = was_detached && IsFileUncached(adapter, attributes.file_id);
+  }
   const std::optional<NodeId> node_id =
       adapter.caches_reads ? adapter.nodes.FindOpenNode(attributes.file_id) : std::nullopt;
   const VersionPin* pin = node_id ? adapter.nodes.GetState(*node_id).pin.get() : nullptr;

@@ -22,7 +22,7 @@ Result<bool> TryAddCachedHandle(const Request& request, NodeId node_id, const fu
 // Follows the release of the node's last handle.
 void UnpinNode(NodeState& node);
 // For an open. Fails with ESTALE, after which the kernel looks the name up again, if that finds another node.
-Result<> CheckNodeIsAttached(const Request& request, NodeId node_id);
+Result<> CheckNodeIsAttached(const Request& request, NodeId node_id, bool is_repeated);
 
 // Returns false if the node is pinned to other bytes than those of `snapshot`, or has been outdated before.
 bool ConfirmPinnedVersion(Adapter& adapter, NodeId node_id, const SnapshotPointer& snapshot);

@@ -36,15 +36,9 @@ bool TryIsolateNode(const Request& request, NodeId node_id) {
   return node.is_isolated;
 }
 
-Result<> CheckNoWriterBesideIsolatedNode(Adapter& adapter, NodeId node_id) {
-  NodeTable& nodes = adapter.nodes;
-  const auto has_writers = [&](NodeId id) { return !nodes.GetState(id).writers.expired(); };
-  const FileId file_id = nodes.GetFileId(node_id);
-  if (!nodes.GetState(node_id).is_isolated || std::ranges::none_of(nodes.GetNodeIds(file_id), has_writers))
-    return {};
-  return MakeError(EIO,
-                   "a process has lost a lock since it opened file {}, which another has opened for writing",
-                   file_id);
+bool HasIsolatedNode(Adapter& adapter, FileId file_id) {
+  return std::ranges::any_of(adapter.nodes.GetNodeIds(file_id),
+                             [&](NodeId node_id) { return adapter.nodes.GetState(node_id).is_isolated; });
 }
 
 Task<> DropPagesOfIsolatedNodes(Adapter& adapter, FileId file_id) {
@@ -57,7 +51,7 @@ Task<> DropPagesOfIsolatedNodes(Adapter& adapter, FileId file_id) {
 
 bool IsIsolatedFrom(Adapter& adapter, uint64_t handle, NodeId node_id) {
   const OpenFile& file = adapter.open_files.Get(handle);
-  return adapter.nodes.GetState(file.node_id).is_isolated &&
+  return adapter.nodes.GetState(file.node_id).IsDetached() &&
          std::ranges::none_of(adapter.open_files.GetStates(), [&](const auto& entry) {
            return entry.second.node_id == node_id && entry.second.opener_process_id == file.opener_process_id;
          });

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "fuse/page_cache/isolated_nodes.h"
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
 #include "fuse/page_cache/page_merges.h"
@@ -92,10 +93,8 @@ bool MarkMissedRanges(WriterState& writers, ByteRange range) {
   return page != first;
 }
 
-}  // namespace
-
-Task<Result<uint64_t>> ApplyOwnChange(Adapter& adapter, NodeId node_id, OwnChange change,
-                                      absl::FunctionRef<Task<Result<uint64_t>>()> apply_change) {
+Task<Result<uint64_t>> ApplyChangeToNode(Adapter& adapter, NodeId node_id, OwnChange change,
+                                         absl::FunctionRef<Task<Result<uint64_t>>()> apply_change) {
   NodeState& node = adapter.nodes.GetState(node_id);
   {
     PageAccess access(adapter, node_id, AccessMode::kChange);
@@ -127,6 +126,17 @@ Task<Result<uint64_t>> ApplyOwnChange(Adapter& adapter, NodeId node_id, OwnChang
   --node.own_invalidation_count;
   adapter.node_progress.NotifyAll();
   co_return change.range.begin;
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> ApplyOwnChange(Adapter& adapter, NodeId node_id, OwnChange change,
+                                      absl::FunctionRef<Task<Result<uint64_t>>()> apply_change) {
+  const FileId file_id = adapter.nodes.GetFileId(node_id);
+  const Result<uint64_t> offset =
+      co_await ApplyChangeToNode(adapter, node_id, std::move(change), apply_change);
+  if (offset) co_await DropPagesOfIsolatedNodes(adapter, file_id);
+  co_return offset;
 }
 
 }  // namespace mendfs::fuse

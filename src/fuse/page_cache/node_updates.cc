@@ -361,18 +361,17 @@ Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse r
   co_return attributes;
 }
 
-Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, ContentVersion& version,
+Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, SnapshotPointer& snapshot,
                                const PageLeases::Attempt& attempt) {
   NodeState& node = adapter.nodes.GetState(node_id);
   const uint64_t offset = range.begin;
   const auto length = static_cast<uint32_t>(range.end - range.begin);
   ++node.page_read_count;
-  SnapshotPointer snapshot;
   const Result<Buffer> bytes = co_await attempt.ReadBytes(range, snapshot);
   --node.page_read_count;
   CO_RETURN_IF_ERROR(bytes);
   if (!ConfirmPinnedVersion(adapter, node_id, snapshot)) co_return MakeError(ESTALE);
-  version = GetContentVersion(*snapshot->value.FindInode());
+  const ContentVersion version = GetContentVersion(*snapshot->value.FindInode());
   AddPageVersion(node, version);
   // The kernel ends the file at a short read.
   if (bytes->GetSize() < length) {

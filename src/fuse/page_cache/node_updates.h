@@ -44,9 +44,9 @@ bool MayBeOutdated(const NodeState& node);
 // A truncation must not wait for it, because the kernel suspends the writeback that it may wait for.
 Task<Result<Attributes>> UpdateNode(Request& request, NodeId node_id, ReplyUse reply_use = ReplyUse::kNone);
 
-// Returns the reply to a READ that fills the page cache, and raises i_size to the size in `version`.
+// Returns the reply to a READ that fills the page cache, and raises i_size to the size in `snapshot`.
 // REQUIRES: the caller has a turn from WaitForReadTurn.
-Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, ContentVersion& version,
+Task<Result<Buffer>> ReadPages(Adapter& adapter, NodeId node_id, ByteRange range, SnapshotPointer& snapshot,
                                const PageLeases::Attempt& attempt);
 
 }  // namespace mendfs::fuse

@@ -136,15 +136,17 @@ Task<Result<Buffer>> TryReadLeasedPages(Request& request, NodeId node_id, FileIn
       }
       const SnapshotPointer snapshot = adapter.page_leases.FindLeasedSnapshot(file_id);
       if (count == 0 || snapshot == nullptr || GetContentVersion(*snapshot->value.FindInode()) != version) {
-        CO_ASSIGN_OR_RETURN(bytes, co_await ReadPages(adapter, node_id, range, version, attempt));
+        SnapshotPointer read_snapshot;
+        CO_ASSIGN_OR_RETURN(bytes, co_await ReadPages(adapter, node_id, range, read_snapshot, attempt));
+        version = GetContentVersion(*read_snapshot->value.FindInode());
+        const ContentVersion write_version = GetWriteVersion(*read_snapshot->value.FindInode());
         CO_RETURN_IF_ERROR(co_await CheckGuardsOfLockOwners(request, node_id, info));
         if (!IsSharedMemory(adapter, node_id)) {
-          CO_RETURN_IF_ERROR(co_await CheckLocksOfPages(adapter, node_id, version));
-          CO_RETURN_IF_ERROR(co_await CheckGuardsOfPages(request, node_id, version));
+          CO_RETURN_IF_ERROR(co_await CheckLocksOfPages(adapter, node_id, write_version));
+          CO_RETURN_IF_ERROR(co_await CheckGuardsOfPages(request, node_id, write_version));
           CO_RETURN_IF_ERROR(CheckNoLocalSuccessor(adapter, node_id));
         }
       }
-      CO_RETURN_IF_ERROR(CheckNoWriterBesideIsolatedNode(adapter, node_id));
       const uint64_t end_offset = std::min(range.end, version.size);
       if (IsTruncatingPageBelow(node, end_offset)) {
         turn.reset();

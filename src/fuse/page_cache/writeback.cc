@@ -11,6 +11,7 @@
 
 #include "client/data/compare_and_write.h"
 #include "client/inodes.h"
+#include "fuse/page_cache/isolated_nodes.h"
 #include "fuse/page_cache/mapped_writes.h"
 #include "fuse/page_cache/page_access.h"
 #include "fuse/page_cache/page_hashes.h"
@@ -126,6 +127,7 @@ Task<Result<>> SavePageRun(Adapter& adapter, NodeId node_id, WriterState& writer
     const ByteRange range{offset, offset + run.pages.size() * GetPageBytes()};
     result = co_await CompareAndWrite(adapter.session, file_id, range, merge_pages, fence);
   }
+  if (result) co_await DropPagesOfIsolatedNodes(adapter, file_id);
   const bool is_final = result || has_conflict || !fence.CheckKnownState() || HasErrorCode(result, ESTALE) ||
                         HasErrorCode(result, EFBIG);
   RecordSaveOutcome(writers, run, result, is_final);

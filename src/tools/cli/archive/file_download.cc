@@ -139,7 +139,7 @@ class FileDownload {
     ContentVersion version;
     CO_ASSIGN_OR_RETURN(const Buffer bytes,
                         co_await Read(client_.session, file_id_, 0, kMaxAtomicBytes, {}, &version));
-    if (version != GetContentVersion(*inode_)) CO_RETURN_IF_ERROR(co_await CheckSourceUnmodified());
+    if (version != GetWriteVersion(*inode_)) CO_RETURN_IF_ERROR(co_await CheckSourceUnmodified());
     state_.CountBytes(bytes.GetSize());
     co_return bytes;
   }
