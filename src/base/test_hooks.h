@@ -48,6 +48,10 @@ enum class SafetyRule : uint8_t {
   kCrashNeedsVolatileWatermark,   // The same for a disk that was detached.
   kStartNeedsWitness,             // The same after a rollback to a shutdown.
   kWitnessStoresStart,            // The same.
+  kStartNeedsTwoWitnesses,        // The same after a shutdown that has named three.
+  kExternalWitnessStoresStart,    // The same.
+  kFirstVoteNeedsBothPeers,       // Two formatted disks serve an empty set.
+  kSkippedStoreIsKept,            // A server erases a write that its peers have voted without.
   kLostVotesAreReplaced,          // A lost write stays on one replica.
   kLostMembershipVoteIsReplaced,  // An epoch has two memberships.
   kPeersRefuseEarlierBallots,     // A late accept completes a quorum with a lost vote.
@@ -186,6 +190,9 @@ enum class SafetyRule : uint8_t {
   kRenameLabelsFile,               // A new project misses a file that is renamed during its walk.
   kLabelingWaitsForCalls,          // It misses a file whose create has read the directory before the walk.
   kSlowCallChecksProject,          // The same for a create that outlasts that wait.
+  kSlowCallRereadsDirectory,       // A paused call commits long after a chmod, and skips a new trash.
+  kReaderDecidesOwnRename,         // A rename commits after EIO, while its source is being written again.
+  kReaderFollowsPendingLink,       // A link that fails raises the link count.
   kLabelCheckPrecedesSettling,     // The same if the client or server that checks the label dies.
   kLabelingRepeatsAfterMove,       // It misses a directory that is renamed during its walk.
   kLabelingFollowsMovedDirectory,  // It includes a directory that has left its tree.

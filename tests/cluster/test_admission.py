@@ -1,6 +1,7 @@
 """A server that cannot prove its log complete waits for its peers, or for `mendfs server replace`."""
 
 import errno
+import shutil
 import uuid
 
 import pytest
@@ -10,7 +11,7 @@ from local_cluster import MENDFS_BINARY, get_error_code, kill_processes, run_com
 from operator_support import end_wait_for_server, expect_failure, get_status, run_on_cluster, wait_for_states
 from store_files import find_volatile_watermark
 
-REPLACE_SERVER_1 = ("server", "replace", "--index", 1)
+REPLACE_SERVER_1 = ("server", "replace", "--index", 1, "--accept-data-loss")
 
 
 def start_in_new_boot(cluster, *server_indexes):
@@ -62,7 +63,7 @@ def wait_for_advice(cluster):
         return [text for text in get_status(cluster)["problems"] if text.startswith("start server 1")]
 
     wait_until(find_advice, "the advice of status")
-    assert "`mendfs server replace --index 1`" in find_advice()[0]
+    assert "`mendfs server replace --index 1 --accept-data-loss`" in find_advice()[0]
     assert "is then missing" in find_advice()[0]
 
 
@@ -200,3 +201,15 @@ def test_holder_restores_a_write_after_a_rollback_beside_a_skipped_witness(clust
     assert read_frame(frame) == b"new"
     run_on_cluster(cluster, "repair")
     wait_until(lambda: "rolled back" not in str(get_status(cluster)["notes"]), "the end of the report")
+
+
+def test_server_reports_a_disk_that_is_not_mounted(cluster):
+    directory, table = cluster.get_server_directory(1), cluster.directory / "fstab"
+    cluster.control_server("kill", 1)
+    shutil.rmtree(directory / "mendfs-store")
+    table.write_text(f"LABEL=absent {directory} ext4 nofail 0 2\n")
+    script = 'mount --bind "$0" /etc/fstab && exec "$@"'
+    cluster.control_server("start", 1, command_prefix=["unshare", "--mount", "sh", "-c", script, table])
+    wait_until(lambda: "its disk is dead" in str(get_status(cluster)["problems"]), "the dead disk")
+    assert not (directory / "mendfs-store").exists()
+    cluster.control_server("kill", 1)

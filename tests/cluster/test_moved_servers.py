@@ -38,7 +38,7 @@ def test_adopt_makes_an_abandoned_address_usable_again(start_with_spares):
     cluster.stop()
     cluster.config.write_text(config_text)
     for index in range(4):
-        run_on_cluster(cluster, "server", "adopt", "--index", index)
+        run_on_cluster(cluster, "server", "adopt", "--index", index, "--set-count", 1)
     cluster.start()
     wait_until(lambda: get_status(cluster)["free_spare_count"] == 1, "the spare is free")
     replace = ["server", "replace", "--index", 1]
@@ -55,7 +55,7 @@ def test_disk_of_a_member_follows_two_moves(start_cluster, is_adopted):
         cluster.control_server("kill", 2)
         run_on_cluster(cluster, "server", "replace", "--index", 2, "--address", f"{host}:{new_port}")
         if is_adopted:
-            run_on_cluster(cluster, "server", "adopt", "--index", 2)
+            run_on_cluster(cluster, "server", "adopt", "--index", 2, "--accept-data-loss")
         with cluster.kill_temporarily(1):
             cluster.control_server("start", 2)
             wait_until(lambda: get_status(cluster)["servers"][2]["state"] == "voting", "server 2 votes")

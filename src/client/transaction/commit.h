@@ -23,7 +23,9 @@ struct EntryChange {
   int error_code = 0;
   Receipt receipt;                        // The id, and the caller's part of the remaining work.
   std::optional<LabelReads> label_reads;  // If the file of `link` belongs to the project of `directory`.
-  std::function<bool()> precondition;     // Optional. See UnlinkIf.
+  // Precedes the read of `directory`. Without it, the commit does not read the directories again.
+  std::optional<TimePoint> read_time;
+  std::function<bool()> precondition;  // Optional. See UnlinkIf.
 };
 
 // Commits the change and arranges its settling. If it certainly did not commit, withdraws the intents of the

@@ -25,6 +25,9 @@
 namespace mendfs::fuse {
 namespace {
 
+// The kernel splits a call with one buffer into larger parts.
+constexpr size_t kMinSplitAppendBytes = kMaxAtomicBytes / 2;
+
 struct WriteTarget {
   uint64_t offset = 0;  // For an append, only the size that the kernel saw last.
   bool is_append = false;
@@ -123,7 +126,15 @@ Task<Result<>> ApplyWrite(Request& request, NodeId node_id, FileInfo info, Write
 
 Task<Result<>> WriteAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
                              Buffer bytes) {
+  if (std::exchange(request.adapter.open_files.Get(info->fh).has_hidden_append_error, false)) {
+    co_return MakeError(EIO, "the previous append to file {} may have stored more than it returned",
+                        request.GetFileId(node_id));
+  }
   const Result<> result = co_await ApplyWrite(request, node_id, info, target, bytes);
+  // The kernel drops the error of a later part of a call, and the program would append that part again.
+  OpenFile& file = request.adapter.open_files.Get(info->fh);
+  file.has_hidden_append_error = file.may_continue_append && HasErrorCode(result, EIO);
+  file.may_continue_append = result && target.is_append && bytes.GetSize() >= kMinSplitAppendBytes;
   request.adapter.open_files.Get(info->fh).writers->expects_rollback = !result && HasFlag(*info, O_DIRECT);
   CO_RETURN_IF_ERROR(result);
   ReplyWrite(request, node_id, target, bytes.GetSize());
@@ -184,11 +195,22 @@ Task<Result<>> BufferAndReply(Request& request, NodeId node_id, FileInfo info, W
   co_return {};
 }
 
+// For the first write of a descriptor to a file that has lost a buffered write.
+Task<Result<>> RewriteAndReply(Request& request, NodeId node_id, FileInfo info, WriteTarget target,
+                               Buffer bytes) {
+  const std::shared_ptr<BufferedWriter> writer = request.adapter.open_files.Get(info->fh).writer;
+  CO_RETURN_IF_ERROR(co_await WriteAndReply(request, node_id, info, target, std::move(bytes)));
+  writer->follows_failure = false;
+  request.adapter.write_buffer.ForgetFailure(writer->file_id);
+  co_return {};
+}
+
 Task<Result<>> StartWrite(Request& request, NodeId node_id, FileInfo info, WriteTarget target, Buffer bytes) {
-  const std::shared_ptr<BufferedWriter>& writer = request.adapter.open_files.Get(info->fh).writer;
-  if (writer != nullptr && std::exchange(writer->follows_failure, false))
-    request.adapter.write_buffer.ForgetFailure(writer->file_id);
   const auto write = MayBufferWrite(request, node_id, info) ? BufferAndReply : WriteAndReply;
+  const std::shared_ptr<BufferedWriter>& writer = request.adapter.open_files.Get(info->fh).writer;
+  // An append leaves the lost bytes out.
+  if (writer != nullptr && writer->follows_failure && !target.is_append)
+    return RewriteAndReply(request, node_id, info, target, std::move(bytes));
   return write(request, node_id, info, target, std::move(bytes));
 }
 

@@ -101,6 +101,8 @@ Result<> File::SyncData() const { return CheckStatus("sync", fdatasync(descripto
 
 Result<> File::Sync() const { return CheckStatus("sync", fsync(descriptor_)); }
 
+Result<> File::SyncFileSystem() const { return CheckStatus("sync the file system of", syncfs(descriptor_)); }
+
 Result<> File::Lock() const { return CheckStatus("lock", flock(descriptor_, LOCK_EX | LOCK_NB)); }
 
 Result<FileIdentity> File::GetIdentity() const {
@@ -131,7 +133,10 @@ Result<> SyncDirectory(const std::filesystem::path& directory) {
 
 Result<> CreateDirectories(const std::filesystem::path& directory) {
   std::error_code error;
-  if (std::filesystem::is_directory(directory, error)) return {};
+  const std::filesystem::file_status status = std::filesystem::status(directory, error);
+  if (is_directory(status)) return {};
+  // A file system that has shut down fails this call with EIO, and mkdir with EEXIST.
+  if (!status_known(status)) return MakeFileResult("inspect", directory, error);
   if (directory.has_parent_path()) RETURN_IF_ERROR(CreateDirectories(directory.parent_path()));
   std::filesystem::create_directory(directory, error);
   RETURN_IF_ERROR(MakeFileResult("create the directory", directory, error));

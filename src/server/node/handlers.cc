@@ -2,8 +2,10 @@
 #include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "cluster/layout.h"
+#include "protocol/unverified_gates.h"
 #include "server/heal/maintenance/free_space.h"
 #include "server/heal/maintenance/lost_announcements.h"
+#include "server/heal/membership/external_witness.h"
 #include "server/heal/membership/range_export.h"
 #include "server/heal/moves/import_accept.h"
 #include "server/heal/records/record_transfer.h"
@@ -376,7 +378,14 @@ Task<Outcome<AddressState>> Server::Handle(const Caller& /*caller*/, const Conne
     co_return AddressState::kAbandoned;
   ServerConnection server(heal_context_.GetPeers().GetCluster(), request.server_index, request.address);
   const Result<ServerStatus> status = co_await server.Call(StatusRequest{}, replica_.timing.round_timeout);
-  co_return status ? AddressState::kReachable : AddressState::kUnreachable;
+  if (!status) co_return AddressState::kUnreachable;
+  // The sender is no member, so a member's answer comes from another machine with its index.
+  const auto is_member = [&](const Member& member) {
+    return member.server_index == request.server_index && member.id == status->member_id;
+  };
+  co_return std::ranges::any_of(replica_.identity.GetMetadata().membership.members, is_member)
+      ? AddressState::kUnreachable
+      : AddressState::kReachable;
 }
 
 Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const RecordMoveRequest& request) {
@@ -409,8 +418,11 @@ Task<Outcome<ListBlobsRequest::Reply>> Server::Handle(const Caller& /*caller*/,
   const RowPins pins = co_await replica_.store.PinRows(Table::kBlobs, blob_keys);
   ListBlobsRequest::Reply prefixes;
   for (std::string& blob_key : blob_keys) {
-    const uint32_t size = replica_.store.GetBlobSize(blob_key);
-    prefixes.push_back({std::move(blob_key), size});
+    BlobPrefix prefix{.size = replica_.store.GetBlobSize(blob_key)};
+    prefix.key = std::move(blob_key);
+    // A part of a blob that cannot grow has no id. ListBlobRangesRequest shows it.
+    if (IsValidBlobKey(prefix.key) && prefix.size < GetBlobId(prefix.key).size) prefix.size = 0;
+    prefixes.push_back(std::move(prefix));
   }
   co_await replica_.WaitUntilDurable();
   co_return prefixes;
@@ -455,6 +467,10 @@ Task<Outcome<ReadReply>> Server::Handle(const Caller& /*caller*/, const PrepareR
 
 Task<Outcome<bool>> Server::Handle(const Caller& /*caller*/, const SkipPeerRequest& request) {
   co_return log_verifier_.HandleSkipPeer(request);
+}
+
+Task<Outcome<StartVerdict>> Server::Handle(const Caller& /*caller*/, const WitnessStartRequest& request) {
+  co_return co_await WitnessStart(replica_.store, request);
 }
 
 Task<Outcome<UsageReply>> Server::Handle(const Caller& /*caller*/, const ReadUsageRequest& request) {
@@ -547,6 +563,12 @@ ServerStatus Server::GetStatus() {
       .client_count = reachability_.CountClients(),
       .client_failures = reachability_.ListFailures(),
       .adoptions = replica_.identity.GetMetadata().adoptions};
+  status.is_newly_formatted = replica_.identity.GetMetadata().is_newly_formatted;
+  status.skipped_member_ids = replica_.identity.GetMetadata().skipped_member_ids;
+  // An incident outlasts its fault, and this one makes the set unavailable.
+  std::erase_if(status.incidents, [this](const Incident& incident) {
+    return incident.subject == kUnverifiedGatesSubject && !replica_.gates.AreUnverified();
+  });
   for (const size_t peer_index : replica_.identity.GetPeerIndexes()) {
     status.backlogs[peer_index] = replica_.records.GetWorkTables().GetBacklog(peer_index);
     // The missed log counts a file once for each of its logged versions.

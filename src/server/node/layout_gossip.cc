@@ -69,7 +69,9 @@ Task<> LayoutGossip::VisitServers() {
   for (size_t index = scheduler.DrawRandom() % map.GetServerCount();;
        index = (index + 1) % map.GetServerCount()) {
     if (index == own_index || map.IsServerRemoved(index)) continue;
-    co_await SendSlotMap(cluster_, index, {map.encoded_layout});
+    // Two slot maps can differ although their versions are equal.
+    if (co_await SendSlotMap(cluster_, index, {map.encoded_layout}) && cluster_.GetSlotMap().GetVersion() > 0)
+      co_await MergeSlotMapOfServer(cluster_, index);
     co_await scheduler.Sleep(cluster_.timing.reachability_interval);
   }
 }
@@ -81,6 +83,14 @@ Task<> LayoutGossip::LeaveRemovedSet() {
   const ClusterMap& map = cluster_.map;
   while (map.GetLayout().GetSetState(identity.GetSetIndex()) != SetState::kRemoved)
     co_await cluster_.map_changed.Wait();
+  if (MayHoldRestoredSlots(context_.replica.store, identity.GetMetadata())) {
+    spdlog::error(
+        "the layout has removed set {}, but this store has been adopted and still holds slots, so it is "
+        "kept; "
+        "if the other sets have returned to backups too, see docs/disaster-recovery.md",
+        identity.GetSetIndex());
+    co_return;
+  }
   if (map.IsServerRemoved(identity.GetMetadata().server_index)) {
     spdlog::info("set {} has been removed, so this server may be stopped and erased", identity.GetSetIndex());
     co_return;

@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "client/health/server_probe.h"
+#include "client/layout/layout_register.h"
 
 namespace mendfs {
 namespace {
@@ -32,6 +33,8 @@ void AssessBacklogAge(std::span<ServerBacklog> members, size_t replica_index, co
   for (const size_t index : peer_indexes) {
     // A peer that does not vote compares nothing, so its marks only get older.
     if (!members[index].IsVoting()) continue;
+    // Nor does one that is slow confirm its marks. The other peer holds each record that the member lacks.
+    if (members[index].IsSlow() && !member.IsSlow()) continue;
     if (!has_history(index) && std::ranges::any_of(peer_indexes, has_history)) continue;
     const PeerBacklog& backlog = members[index].status->backlogs[replica_index];
     age = std::max(age, ToDuration(backlog.age_nanoseconds).value_or(Duration::max()));
@@ -95,6 +98,7 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timin
       members[index].bytes = std::max(members[index].bytes, peer.status->backlogs[index].file_bytes);
     }
   }
+  for (size_t index = 0; index < kReplicaCount; ++index) CompareWithPeers(members, index, timing);
   std::array<uint64_t, kReplicaCount> unavailable_bytes{};
   uint64_t reachable_bytes = 0;
   for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -102,7 +106,6 @@ SetBacklog ComputeBacklogs(std::span<ServerBacklog> members, const Timing& timin
     member.is_backlog_known =
         std::ranges::count_if(members, &ServerBacklog::HasUsableStore) > (member.HasUsableStore() ? 1 : 0);
     member.client_failure = FindClientFailure(members, index);
-    CompareWithPeers(members, index, timing);
     if (member.IsVoting()) AssessBacklogAge(members, index, timing);
     if (member.status) {
       member.file_count = member.status->audit_count;
@@ -145,6 +148,22 @@ std::optional<double> EstimateRemainingSeconds(const ServerBacklog& before, cons
   return remaining_seconds;
 }
 
+// `set remove` stores the slot map in every other set, so only a restoration of those leaves slots behind.
+Task<> CountUnservedSlots(ClusterClient& cluster, HealSummary& summary) {
+  const auto has_slots = [&](size_t set_index) { return cluster.GetSlotMap().GetSlotCount(set_index) > 0; };
+  const auto has_quorum = [&](size_t set_index) {
+    return summary.sets[set_index].voting_count >= kQuorumSize;
+  };
+  if (std::ranges::none_of(cluster.map.removed_set_indexes, has_slots) ||
+      !std::ranges::all_of(summary.ListSetIndexes(), has_quorum))
+    co_return;
+  co_await RefreshSlotMap(cluster);
+  for (const size_t set_index : cluster.map.removed_set_indexes) {
+    if (set_index < summary.sets.size())
+      summary.sets[set_index].unserved_slot_count = cluster.GetSlotMap().GetSlotCount(set_index);
+  }
+}
+
 Task<Result<HealSummary>> FetchStatuses(Session& session, const HealSummary* earlier = nullptr) {
   ServerAddresses addresses;
   if (earlier != nullptr) {
@@ -164,6 +183,7 @@ Task<Result<HealSummary>> FetchStatuses(Session& session, const HealSummary* ear
   HealSummary summary = SummarizeReports(std::move(reports), time, session.cluster.timing);
   for (size_t index = 0; index < summary.sets.size(); ++index)
     summary.sets[index].is_in_use = session.cluster.IsSetInUse(index);
+  co_await CountUnservedSlots(session.cluster, summary);
   for (ServerReport& spare : spares) summary.spares.push_back({std::move(spare)});
   co_return summary;
 }
@@ -211,6 +231,9 @@ std::string ServerBacklog::DescribeState() const {
     cause = ": " + FormatError(status.error());
   } else if (status->state == ReplicaState::kStalled) {
     cause = ": its disk hangs, and completes no write";
+  } else if (status->is_newly_formatted) {
+    cause =
+        ": it is newly formatted, and needs both peers once; if its set has run before, empty its directory";
   } else if (status->is_disk_dead) {
     cause = ": its disk is dead";
   } else if (status->space.required_capacity_bytes > 0) {

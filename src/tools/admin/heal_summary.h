@@ -42,7 +42,9 @@ struct ServerBacklog : ServerReport {
   HealRate rate;                     // Set by ComputeRates.
 
   bool IsVoting() const { return status && status->state == ReplicaState::kVoting; }
-  bool HasUsableStore() const { return status && status->state <= ReplicaState::kVoting; }
+  bool HasUsableStore() const {
+    return status && status->state <= ReplicaState::kVoting && !status->is_newly_formatted;
+  }
   // The incident of a spare says why it can replace no member.
   bool IsFreeSpare() const {
     return status && status->state == ReplicaState::kSpare && status->incidents.empty();
@@ -68,7 +70,8 @@ struct SetBacklog {
   // An upper bound of the file bytes with one reachable copy. Empty if no member votes.
   std::optional<uint64_t> single_copy_bytes;
   SetState state = SetState::kActive;
-  bool is_in_use = true;  // See ClusterClient::IsSetInUse.
+  size_t unserved_slot_count = 0;  // Of a removed set: the slots that all other sets still assign to it.
+  bool is_in_use = true;           // See ClusterClient::IsSetInUse.
 };
 
 struct HealSummary {

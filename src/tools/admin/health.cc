@@ -10,6 +10,7 @@
 
 #include "client/health/pending_repair.h"
 #include "client/health/server_probe.h"
+#include "protocol/unverified_gates.h"
 
 namespace mendfs {
 namespace {
@@ -32,16 +33,23 @@ std::optional<std::string> DescribeWait(const HealSummary& summary, size_t membe
     return fmt::format(
         "start the server that server {0} has replaced, without which server {1} cannot prove that no "
         "confirmed "
-        "write is lost from disk. If it cannot start, `mendfs server replace --index {0}` ends the wait and "
+        "write is lost from disk. If it cannot start, `mendfs server replace --index {0} --accept-data-loss` "
+        "ends the wait and "
         "erases no store; any write that such a disk has lost and only the replaced server shares is then "
         "missing",
         summary.servers[member_index].server_index, fmt::join(waiting_indexes, " and server "));
   }
   return fmt::format(
       "start server {0}, without which server {1} cannot prove that no confirmed write is lost from disk. "
-      "If server {0} cannot start, `mendfs server replace --index {0}` ends the wait and erases no store; "
+      "If server {0} cannot start, `mendfs server replace --index {0} --accept-data-loss` ends the wait and "
+      "erases no store; "
       "any write that such a disk has lost and only server {0} shares is then missing",
       summary.servers[member_index].server_index, fmt::join(waiting_indexes, " and server "));
+}
+
+bool ServesSlots(const ServerBacklog& server) {
+  return server.IsVoting() &&
+         std::ranges::count(server.status->incidents, kUnverifiedGatesSubject, &Incident::subject) == 0;
 }
 
 std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t member_index) {
@@ -59,6 +67,10 @@ std::vector<std::string> FindServerProblems(const HealSummary& summary, size_t m
         "server {} is slow: its requests wait {} ms for its processor and disk, and those of its peers {} ms",
         server_index, Duration(server.status->response_delay_nanoseconds) / 1ms,
         *server.outlier_peer_delay / 1ms));
+  }
+  if (!ServesSlots(server)) {
+    problems.push_back(
+        fmt::format("server {} serves nothing until all other sets have confirmed its slots", server_index));
   }
   if (server.probe_error) problems.push_back(server.DescribeProbeError());
   if (server.client_failure) problems.push_back(server.DescribeClientFailure(member_index));
@@ -100,6 +112,10 @@ std::optional<std::string> FindOutage(std::span<const ServerBacklog> members, si
   if (voting_count < kQuorumSize) {
     return fmt::format("set {} refuses reads and writes: {} of its {} servers vote", set_index, voting_count,
                        kReplicaCount);
+  }
+  if (std::cmp_less(std::ranges::count_if(members, ServesSlots), kQuorumSize)) {
+    return fmt::format("set {} refuses reads and writes until all other sets have confirmed its slots",
+                       set_index);
   }
   const auto is_usable = [](const ServerBacklog& member) {
     return member.IsVoting() && (!member.probe_error || member.probe_error->code == kNeedsSmallPacketsCode);
@@ -234,6 +250,15 @@ Assessment AssessHealth(const HealSummary& summary) {
       assessment.capacity.reset();
     }
     for (std::string& problem : set.problems) problems.emplace(set.health, std::move(problem));
+  }
+  for (size_t set_index = 0; set_index < summary.sets.size(); ++set_index) {
+    if (summary.sets[set_index].unserved_slot_count == 0) continue;
+    assessment.health = Health::kUnavailable;
+    problems.emplace(
+        Health::kUnavailable,
+        fmt::format("{} slots have no owner, because the other sets are from before the removal of set {}; "
+                    "see docs/disaster-recovery.md",
+                    summary.sets[set_index].unserved_slot_count, set_index));
   }
   for (auto& [health, problem] : problems) assessment.problems.push_back(std::move(problem));
   for (size_t index = 0; index < summary.servers.size(); ++index) {
