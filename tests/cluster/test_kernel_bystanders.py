@@ -1,5 +1,6 @@
 """The fence of a lost lock raises SIGBUS only in the process that has lost it."""
 
+import errno
 import fcntl
 import mmap
 import os
@@ -9,6 +10,7 @@ import pytest
 
 from kernel_support import start_steps
 from known_issues import check_promise, expect_failure
+from local_cluster import get_error_code
 from lock_support import evict_lock
 from posix_support import open_descriptor, requires_shared_mappings
 from test_kernel_read_fences import (assert_next_step_raises_sigbus, disable_crash_reports, map_path,
@@ -104,3 +106,23 @@ def test_earlier_process_maps_the_changed_file_of_an_evicted_one(cluster):
                 content = run_reader_step()
     check_promise(content is not None, "the process without a lock has been killed")
     assert content == b"new"
+
+
+@expect_failure("only one node of a file can have writers, and such a path leads to the other one")
+def test_file_of_an_evicted_process_can_be_written_through_a_fixed_path(cluster):
+    path, other_path = (mount / "texture" for mount in cluster.mounts)
+    other_path.write_bytes(b"old")
+    with start_steps(map_under_shared_lock(path)) as run_holder_step:
+        run_holder_step()
+        # Like a bind mount, it keeps the first node.
+        fixed_descriptor = os.open(path, os.O_PATH)
+        try:
+            evict_lock(cluster.get_process_id("mount", 0), other_path)
+            assert run_holder_step() == b"old"
+            with open_descriptor(path):
+                error_code = get_error_code(
+                    lambda: os.close(os.open(f"/proc/self/fd/{fixed_descriptor}", os.O_WRONLY)))
+        finally:
+            os.close(fixed_descriptor)
+    assert error_code in (0, errno.ESTALE)
+    check_promise(error_code == 0, "the open for writing has given ESTALE")

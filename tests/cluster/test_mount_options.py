@@ -105,7 +105,8 @@ def test_remount_cannot_change_the_option(cluster, show, mount_with, option):
 
 
 @requires_root
-def test_squashed_root_has_the_rights_of_nobody(cluster, mount_with):
+@pytest.mark.parametrize("options", ["root_squash", "root_squash,cached_paths"])
+def test_squashed_root_has_the_rights_of_nobody(cluster, mount_with, options):
     """The expected errors are those that the user nobody gets on an ordinary mount."""
     def list_error_codes(root):
         operations = {
@@ -148,7 +149,7 @@ def test_squashed_root_has_the_rights_of_nobody(cluster, mount_with):
     os.chown(root / "closed", USER_ID, USER_ID)
     os.chown(root / "shared/own", NOBODY_ID, NOBODY_ID)
     os.setxattr(root / "public", "trusted.a", b"x")
-    squashed_root = mount_with("root_squash,cached_paths") / "test"
+    squashed_root = mount_with(options) / "test"
     with switch_user(NOBODY_ID):
         expected_codes = list_error_codes(root)
     assert [name for name, code in expected_codes.items() if code == 0] == [
