@@ -13,7 +13,7 @@ After a restore of all sets, a spare's newer slot map made one set erase slots t
 - It then sets `erased_move_id` in its own gate. A return is a compare-and-swap on the same register, so only one of the two wins.
 - A set that has lost a move ranks all copies: the complete one that arrived last, and otherwise an import. That also covers a set that returns to an *earlier* ownership of the slot, which used to serve its old copy while the newer one was erased.
 
-`LeaveRemovedSet` and `CheckRelease` erased a store because a layout had removed its set. After a restore, that layout can be of the abandoned history. An adopted store that still holds slots is now kept. I found this by reading, and it has no test of its own.
+`LeaveRemovedSet` and `CheckRelease` erased a store because a layout had removed its set. After a restore, that layout can be of the abandoned history. An adopted store that still holds slots is now kept. I found this by reading. `RemovedRestoredSetTest` covers the first of the two.
 
 **Limits.** An older mover sets no `erased_move_id`, so the first symptom remains possible until the sources run this release. Two copies of a slot are never merged: if a set is restored to a state that is older than its owner's, or owns a slot of which its survivor missed imports,
 the owner's state wins, as for any rollback. A spare of an abandoned history still spreads its layout, so the manual has the operator empty it.
