@@ -11,6 +11,7 @@
 - `format cluster` writes `initial_feature_level` into `cluster.toml`, and `format server` stores that. A file of 0.3.0 means level 0.
 - The store is marked as newly formatted until its first vote, for which both peers must answer with a store. An empty or damaged peer does not count, because the set may live on a spare or in the damaged store. No command ends that wait.
 - If a peer has voted already, the store also replaces its lost votes, as after a power cut. `server recover` does not take a marked store for a replica.
+- Release 0.3.0 keeps the mark when it votes, as an independent model-run test found, so the mark is ignored once the store has announced a position.
 
 **Rejected.** Raising the level when a set forms for the first time needs no key, but three formatted disks of one set would still finalize an upgrade.
 

@@ -46,17 +46,19 @@ Task<Outcome<HandoverReply>> RetiredStore::ReadHandoverPage(const HandoverReques
   co_return reply;
 }
 
-Task<bool> RetiredStore::IsUnshared(const ScanRow& row, const Version& set_version) {
-  if (row.record.version <= set_version) co_return false;
-  if (set_version.HasRecord()) co_return true;
-  // The set has never had the key, or has dropped a later tombstone.
+Task<bool> RetiredStore::IsUnshared(const ScanRow& row, const Record& set_record) {
+  const bool has_record = set_record.version.HasRecord();
+  if (has_record && std::string_view(set_record.value) == std::string_view(row.record.value)) co_return false;
+  if (has_record && set_record.version < row.record.version) co_return true;
+  // A higher version proves nothing, because a repair writes the older value again. A missing one may be a
+  // dropped tombstone. So only the knowledge that both peers had the record counts.
   const RowPins pins = co_await replica_.records.PinRows({&row.key, 1}, KeyAccess::kRead);
   replica_.records.EvictStates(kEvictionsPerUse);
   const KeyState& state = replica_.records.LoadState(row.key);
   const auto has_missed_records = [this](size_t peer_index) {
     return !replica_.records.GetWorkTables().GetMissedLog().IsEmpty(peer_index);
   };
-  co_return !state.traits.is_tombstone &&
+  co_return (has_record || !state.traits.is_tombstone) &&
       (state.pending_peers.any() ||
        std::ranges::any_of(replica_.identity.GetPeerIndexes(), has_missed_records));
 }
@@ -68,14 +70,15 @@ Task<Result<Key>> RetiredStore::FindUnsharedKey(SetRegisters& set) {
     if (!page) co_return MakeError(EAGAIN, "the store cannot be scanned");
     CO_ASSIGN_OR_RETURN(const ScanReplies replies, co_await set.Scan({.begin = begin}));
     std::optional<Key> end = page->next_key;
-    std::map<Key, Version> set_versions;
+    std::map<Key, Record> set_records;
     for (const ScanReply& reply : replies) {
       if (reply.next_key && (!end || *reply.next_key < *end)) end = reply.next_key;
-      for (const ScanRow& row : reply.rows)
-        set_versions[row.key] = std::max(set_versions[row.key], row.record.version);
+      for (const ScanRow& row : reply.rows) {
+        if (Record& latest = set_records[row.key]; latest.version < row.record.version) latest = row.record;
+      }
     }
     for (const ScanRow& row : page->rows) {
-      if ((!end || row.key < *end) && co_await IsUnshared(row, set_versions[row.key])) co_return row.key;
+      if ((!end || row.key < *end) && co_await IsUnshared(row, set_records[row.key])) co_return row.key;
     }
     begin = end.value_or(Key());
   } while (!begin.empty());

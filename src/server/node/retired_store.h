@@ -22,7 +22,7 @@ class RetiredStore {
   Task<Result<Key>> FindUnsharedKey(SetRegisters& set);
 
  private:
-  Task<bool> IsUnshared(const ScanRow& row, const Version& set_version);
+  Task<bool> IsUnshared(const ScanRow& row, const Record& set_record);
 
   Replica replica_;
   LeaseTable leases_;                              // Stays empty.

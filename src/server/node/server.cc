@@ -106,6 +106,7 @@ Task<> Server::RunHealers() {
   tasks_.Spawn(FollowClusterClock(heal_context_, acceptor_.GetClockLimit()));
   tasks_.Spawn(lock_evictor_.Run());
   tasks_.Spawn(SurveyClientsAfterReplacements());
+  tasks_.Spawn(log_verifier_.ClearSkipsAfterReturns());
   tasks_.Spawn(FinishAbandonedProposals(heal_context_));
   tasks_.Spawn(ProposeAdoptedAddress(heal_context_, peer_monitor_));
   tasks_.Spawn(ProposeOfflineChanges(heal_context_, peer_monitor_));

@@ -43,7 +43,7 @@ class Server {
   ServerStatus GetStatus();
   // Queues the copy of a blob that the store has erased.
   void MarkDamagedFile(const Key& key, uint64_t blob_bytes);
-  Task<> NameWitnesses() { return log_verifier_.NameWitnesses(failure_domain_); }
+  Task<> NameWitnesses() { return log_verifier_.NameWitnesses(); }
   Store& GetStore() const { return replica_.store; }
   WindowInstaller MakeWindowInstaller() { return {replica_, blob_copier_, blob_stream_.GetCopiedPages()}; }
 

@@ -108,7 +108,7 @@ class Standby {
   bool MayHoldLostWrites() const {
     return retired_store_ && (!unshared_key_ || !unshared_key_->empty()) &&
            std::ranges::count(ListSkippedMembers(metadata_.member_index / kReplicaCount),
-                              metadata_.member_id) > 0 &&
+                              MakeSkipId(metadata_.member_id.value_or(0), metadata_.server_index)) > 0 &&
            IsEnabled(SafetyRule::kSkippedStoreIsKept);
   }
 
@@ -147,12 +147,12 @@ class Standby {
                        metadata_.member_index / kReplicaCount)}};
     }
     if (MayHoldLostWrites() && unshared_key_) {
-      return {{"its store",
-               fmt::format(
-                   "has changes that set {} lacks since it has voted without this server, such as that of "
-                   "{}; recover the set from it with `mendfs server recover`, or empty its directory to "
-                   "give them up",
-                   metadata_.member_index / kReplicaCount, FormatKey(*unshared_key_))}};
+      return {{"its store", fmt::format("has changes that set {} lacks since it has voted without this "
+                                        "server, or has overwritten, such as "
+                                        "that of {}; empty its directory to give them up. `mendfs server "
+                                        "recover` would restore them, and give up "
+                                        "every later write",
+                                        metadata_.member_index / kReplicaCount, FormatKey(*unshared_key_))}};
     }
     if (GetState() != ReplicaState::kSpare) return {};
     std::string cause = "it reaches no set with two voting members; check its keys and addresses";

@@ -84,6 +84,8 @@ Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t
   // Format 1 may have announced any batch before the one of this recovery.
   if (format_version == 1) metadata.announced_position = store.GetDurablePosition() - 1;
   if (format_version < kFirstFormatWithHistory) metadata.may_have_missed_adoption = true;
+  // Release 0.3.0 keeps the mark when the store votes.
+  if (metadata.announced_position > 0) metadata.is_newly_formatted = false;
   metadata.format_version = kReplicaFormatVersion;
   if (metadata.cluster_id != expected.cluster_id || metadata.set_count != expected.set_count ||
       metadata.server_index != expected.server_index) {
@@ -255,10 +257,11 @@ bool Identity::LacksUnwitnessedStart(const PeerHeader& header) const {
          known != header.unwitnessed_starts[peer_index];
 }
 
-void Identity::RecordSkippedMember(MemberId member_id) {
-  if (std::ranges::count(metadata_.skipped_member_ids, member_id) > 0) return;
-  metadata_.skipped_member_ids.push_back(member_id);
-  Save();
+void Identity::SetMemberSkipped(const Member& member, bool is_skipped) {
+  const MemberId id = MakeSkipId(member.id, member.server_index);
+  const bool was_skipped = std::erase(metadata_.skipped_member_ids, id) > 0;
+  if (is_skipped) metadata_.skipped_member_ids.push_back(id);
+  if (is_skipped != was_skipped) Save();
 }
 
 void Identity::SetExternalWitness(std::optional<Member> witness) {

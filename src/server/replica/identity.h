@@ -82,8 +82,8 @@ struct ReplicaMetadata {
   std::optional<uint32_t> late_rollback_server_index;
   // From `format server` until the first vote. The disk may replace one of a set that has run before.
   bool is_newly_formatted = false;
-  // The members without which an operator has let a replica of this set vote. Each may have the only copy of
-  // a confirmed write.
+  // The members without which an operator has let a replica of this set vote, by MakeSkipId. Each may have
+  // the only copy of a confirmed write.
   std::vector<MemberId> skipped_member_ids;
   // With LogState::kSealed: a server outside the set. A start then needs any two of it and the peers.
   std::optional<Member> external_witness;
@@ -106,6 +106,11 @@ Result<ReplicaMetadata> LoadMetadata(Store& store, const ClusterMap& map, size_t
 void SaveMetadata(Store& store, const ReplicaMetadata& metadata);
 // Saves `metadata` if the store has an earlier format, so that earlier releases refuse the store from now on.
 void UpgradeFormat(Store& store, const ReplicaMetadata& metadata);
+
+// The first members of a set all have the id 0.
+inline MemberId MakeSkipId(MemberId member_id, uint32_t server_index) {
+  return member_id ^ (server_index << 16U);
+}
 
 // Fails with EIDRM if the server of `member` has moved away from `address`.
 Result<> CheckAddress(const Member& member, const std::string& address);
@@ -159,7 +164,7 @@ class Identity {
   void IncrementRecoveryCount();
   // REQUIRES: a peer has checked this start.
   void RecordUnwitnessedStart();
-  void RecordSkippedMember(MemberId member_id);
+  void SetMemberSkipped(const Member& member, bool is_skipped);
   // REQUIRES: the log is complete, and is about to be sealed.
   void SetExternalWitness(std::optional<Member> witness);
   void StartVoting();

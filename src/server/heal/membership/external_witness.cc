@@ -18,7 +18,7 @@ struct WitnessedPosition {
   PeerPosition known;
 };
 
-constexpr size_t kMaxWitnessCandidateCount = 8;
+constexpr size_t kMaxConcurrentCandidateCount = 8;
 
 std::string_view GetHostOfAddress(std::string_view address) { return address.substr(0, address.rfind(':')); }
 
@@ -26,8 +26,8 @@ bool IsServerInSet(const Membership& membership, size_t server_index) {
   return std::ranges::count(membership.members, server_index, &Member::server_index) > 0;
 }
 
-// A random sample. If all members share one host, as in a local cluster, so may the witness.
-std::vector<Member> SampleWitnessCandidates(HealContext& context) {
+// In random order. If all members share one host, as in a local cluster, so may the witness.
+std::vector<Member> ListWitnessCandidates(HealContext& context) {
   const ClusterMap& map = context.GetCluster().map;
   const Membership& membership = context.replica.identity.GetMetadata().membership;
   std::set<std::string, std::less<>> member_hosts;
@@ -40,10 +40,9 @@ std::vector<Member> SampleWitnessCandidates(HealContext& context) {
         (member_hosts.size() == 1 || !member_hosts.contains(GetHostOfAddress(address))))
       candidates.push_back({.server_index = index, .address = address});
   }
-  while (candidates.size() > kMaxWitnessCandidateCount) {
-    std::swap(candidates[context.scheduler.DrawRandom() % candidates.size()], candidates.back());
-    candidates.pop_back();
-  }
+  // A few are all asked at once.
+  for (size_t count = candidates.size(); count > kMaxConcurrentCandidateCount; --count)
+    std::swap(candidates[context.scheduler.DrawRandom() % count], candidates[count - 1]);
   return candidates;
 }
 
@@ -63,27 +62,30 @@ Task<WitnessStartRequest> MakeWitnessRequest(Replica& replica, bool is_shutdown)
 
 }  // namespace
 
-Task<std::optional<Member>> RegisterExternalWitness(HealContext& context, std::string failure_domain,
-                                                    const PeerStatuses& peer_statuses) {
+Task<std::optional<Member>> RegisterExternalWitness(HealContext& context, const PeerStatuses& peer_statuses) {
   Replica& replica = context.replica;
-  const std::vector<Member> candidates = SampleWitnessCandidates(context);
+  std::vector<Member> candidates = ListWitnessCandidates(context);
   // An older program would start with the check of one peer.
   if (candidates.empty() || !context.GetCluster().IsFeatureLevelUsable(kNextFeatureLevel) ||
       replica.identity.GetState() == ReplicaState::kStalled ||
       replica.store.GetLogEvidence().state != LogState::kComplete)
     co_return std::nullopt;
-  std::set<std::string> member_domains{std::move(failure_domain)};
+  std::set<std::string> peer_domains;
   for (const std::optional<ServerStatus>& status : peer_statuses) {
-    if (status) member_domains.insert(status->failure_domain);
+    if (status) peer_domains.insert(status->failure_domain);
   }
-  member_domains.erase("");
+  peer_domains.erase("");
   std::optional<Member> witness;
   Signal finished(context.scheduler);
-  size_t running_count = candidates.size();
-  const auto register_shutdown = [&](const Member& candidate) -> Task<> {
-    ServerConnection server(context.GetCluster(), candidate.server_index, candidate.address);
-    const Result<ServerStatus> status = co_await server.Call(StatusRequest{}, replica.timing.round_timeout);
-    if (status && !member_domains.contains(status->failure_domain)) {
+  size_t running_count = 0;
+  const auto ask_candidates = [&]() -> Task<> {
+    ++running_count;
+    while (!candidates.empty() && !witness) {
+      const Member candidate = std::move(candidates.back());
+      candidates.pop_back();
+      ServerConnection server(context.GetCluster(), candidate.server_index, candidate.address);
+      const Result<ServerStatus> status = co_await server.Call(StatusRequest{}, replica.timing.round_timeout);
+      if (!status || peer_domains.contains(status->failure_domain)) continue;
       const WitnessStartRequest request = co_await MakeWitnessRequest(replica, /*is_shutdown=*/true);
       if (co_await server.Call(request, replica.timing.disk_stall_timeout) == StartVerdict::kCurrent &&
           !witness)
@@ -93,7 +95,7 @@ Task<std::optional<Member>> RegisterExternalWitness(HealContext& context, std::s
     finished.NotifyAll();
   };
   TaskScope calls;
-  for (const Member& candidate : candidates) calls.Spawn(register_shutdown(candidate));
+  for (size_t count = 0; count < kMaxConcurrentCandidateCount; ++count) calls.Spawn(ask_candidates());
   const TimePoint deadline = context.scheduler.GetTime() + replica.timing.quorum_timeout;
   while (!witness && running_count > 0 && context.scheduler.GetTime() < deadline)
     co_await finished.Wait(deadline);

@@ -4,7 +4,6 @@
 
 #include <array>
 #include <optional>
-#include <string>
 
 #include "server/heal/heal_context.h"
 
@@ -13,10 +12,9 @@ namespace mendfs {
 // By replica index.
 using PeerStatuses = std::array<std::optional<ServerStatus>, kReplicaCount>;
 
-// For a shutdown. Returns a server that has stored it, and that shares a machine or failure domain with no
-// member, if one answers in time.
-Task<std::optional<Member>> RegisterExternalWitness(HealContext& context, std::string failure_domain,
-                                                    const PeerStatuses& peer_statuses);
+// For a shutdown. Returns a server that has stored it, and that shares no host with a member and no failure
+// domain with a peer, if one answers in time.
+Task<std::optional<Member>> RegisterExternalWitness(HealContext& context, const PeerStatuses& peer_statuses);
 
 struct ExternalAnswer {
   bool has_checked = false;

@@ -60,10 +60,11 @@ Outcome<bool> LogVerifier::HandleSkipPeer(const SkipPeerRequest& request) {
   for (const size_t peer_index : identity.GetPeerIndexes()) {
     const Member& member = identity.GetMetadata().membership.members[peer_index];
     if (member.server_index != request.server_index || member.id != request.member_id) continue;
+    skip_recorded_.NotifyAll();
     // That precedes every vote in the log.
-    identity.RecordSkippedMember(member.id);
+    identity.SetMemberSkipped(member, true);
     if (const std::optional<Member>& predecessor = identity.GetMetadata().unchecked_predecessors[peer_index])
-      identity.RecordSkippedMember(predecessor->id);
+      identity.SetMemberSkipped(*predecessor, true);
     if (std::exchange(skipped_member_ids_[peer_index], member.id) != member.id &&
         awaited_peers_[peer_index]) {
       CountBranch("operator ends the wait for a peer");
@@ -74,23 +75,49 @@ Outcome<bool> LogVerifier::HandleSkipPeer(const SkipPeerRequest& request) {
   return tl::unexpected(Status::kWrongEpoch);
 }
 
-// The monitor's headers may be a second old.
+Task<> LogVerifier::ClearSkipsAfterReturns() {
+  Identity& identity = context_.replica.identity;
+  const ReplicaMetadata& metadata = identity.GetMetadata();
+  while (true) {
+    bool has_skipped_peer = false;
+    for (const size_t index : identity.GetPeerIndexes()) {
+      const Member member = metadata.membership.members[index];
+      if (std::ranges::count(metadata.skipped_member_ids, MakeSkipId(member.id, member.server_index)) == 0)
+        continue;
+      has_skipped_peer = true;
+      // After this barrier, both of its peers hold the member's records.
+      const Epoch epoch = identity.GetEpoch();
+      if (monitor_.IsVoting(index) &&
+          co_await CallReplica(context_.GetPeers(), index, HealBarrierRequest{HealStage::kRecords}) &&
+          identity.GetEpoch() == epoch)
+        identity.SetMemberSkipped(member, false);
+    }
+    co_await skip_recorded_.Wait(has_skipped_peer
+                                     ? context_.scheduler.GetTime() + context_.replica.timing.survey_interval
+                                     : kNoDeadline);
+  }
+}
+
+// The monitor's headers may be a second old. A peer that has one gets time, because it may only be slow.
 Task<PeerStatuses> LogVerifier::FetchPeerStatuses() {
+  const Timing& timing = context_.replica.timing;
   PeerStatuses statuses;
-  const TimePoint deadline = context_.scheduler.GetTime() + context_.replica.timing.digest_interval / 2;
   const auto fetch_status = [&](size_t index) -> Task<> {
-    Outcome<ServerStatus> status =
-        co_await CallReplica(context_.GetPeers(), index, StatusRequest{}, deadline);
+    const Duration timeout =
+        monitor_.GetHeader(index) ? timing.disk_stall_timeout : timing.digest_interval / 2;
+    Outcome<ServerStatus> status = co_await CallReplica(context_.GetPeers(), index, StatusRequest{},
+                                                        context_.scheduler.GetTime() + timeout);
     if (status) statuses[index] = std::move(*status);
   };
+  const TimePoint deadline = context_.scheduler.GetTime() + timing.disk_stall_timeout;
   TaskScope calls;
   for (const size_t index : context_.replica.identity.GetPeerIndexes()) calls.Spawn(fetch_status(index));
   while (!calls.IsEmpty() && context_.scheduler.GetTime() < deadline)
-    co_await context_.scheduler.Sleep(context_.replica.timing.vote_hedge_delay);
+    co_await context_.scheduler.Sleep(timing.vote_hedge_delay);
   co_return statuses;
 }
 
-Task<> LogVerifier::NameWitnesses(std::string failure_domain) {
+Task<> LogVerifier::NameWitnesses() {
   Replica& replica = context_.replica;
   const PeerStatuses statuses = co_await FetchPeerStatuses();
   const auto has_store = [&](size_t index) {
@@ -107,9 +134,13 @@ Task<> LogVerifier::NameWitnesses(std::string failure_domain) {
   // Beside a dead peer, the set needs the other one anyway.
   std::optional<Member> external_witness;
   if (has_store(peer_indexes[0]) == has_store(peer_indexes[1]))
-    external_witness = co_await RegisterExternalWitness(context_, std::move(failure_domain), statuses);
+    external_witness = co_await RegisterExternalWitness(context_, statuses);
   // All starts from the image of an earlier shutdown must have the same witnesses.
   if (replica.store.GetLogEvidence().state != LogState::kComplete) co_return;
+  if (!external_witness) {
+    spdlog::info("the next start needs server {}",
+                 replica.identity.GetMetadata().membership.members[witness_index].server_index);
+  }
   replica.identity.SetExternalWitness(std::move(external_witness));
   replica.store.SetWitness(witness_index);
 }

@@ -24,7 +24,10 @@ class LogVerifier {
   ReplicaMask GetAwaitedPeers() const { return awaited_peers_; }
   Outcome<bool> HandleSkipPeer(const SkipPeerRequest& request);
   // For a shutdown: decides whose check the next start needs, and tells the store.
-  Task<> NameWitnesses(std::string failure_domain);
+  Task<> NameWitnesses();
+  // For a voter: forgets the skip of each peer that has returned, and has passed its records on. Runs until
+  // cancelled.
+  Task<> ClearSkipsAfterReturns();
 
  private:
   enum class PeerAnswer : uint8_t {
@@ -59,6 +62,7 @@ class LogVerifier {
   PeerMonitor& monitor_;
   bool trusts_disk_flushes_;
   ReplicaMask awaited_peers_;
+  Signal skip_recorded_{context_.scheduler};
   std::array<std::optional<MemberId>, kReplicaCount> skipped_member_ids_;
 };
 
