@@ -1,14 +1,15 @@
 """A store that this release has formatted, and the previous one has run, is still new after the upgrade.
 
-MENDFS_PREVIOUS names the executable of the previous release. Server 0 is upgraded while server 2 is down.
-In the control, the previous release formats the stores. Imports tests/reproducers/reboots.
+MENDFS_PREVIOUS is the executable of the previous release. Server 0 is upgraded while server 2 is down.
+In the control, the previous release formats the stores.
 """
 import os
 
 import reboot_cluster
 from reboot_cluster import IS_CONTROL, Cluster, log, run_script, wait_until
 
-CURRENT_EXECUTABLE, PREVIOUS_EXECUTABLE = reboot_cluster.EXECUTABLE, os.environ["MENDFS_PREVIOUS"]
+CURRENT_EXECUTABLE = reboot_cluster.EXECUTABLE
+PREVIOUS_EXECUTABLE = os.path.abspath(os.environ["MENDFS_PREVIOUS"])
 
 
 class MixedCluster(Cluster):

@@ -3,7 +3,7 @@
 After a power cut, the operator ends the wait for server 2. It returns, nothing is lost, and the set heals.
 Later server 0, which was never skipped, dies after a write that server 1 has missed. The spare replaces it,
 and a client removes that file. When server 0 returns, it must become a spare. The control starts all three
-servers after the power cut, and runs no command. Imports tests/reproducers/reboots.
+servers after the power cut, and runs no command.
 """
 import time
 

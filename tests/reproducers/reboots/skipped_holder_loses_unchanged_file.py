@@ -3,7 +3,6 @@
 Server 2 misses two overwrites of a file, and the disk of server 0 loses the second. The operator ends the
 wait for server 1, and no client uses the file. When server 1 returns, the write must return with it, or,
 with --replace, server 1 must keep its store. In the control, server 2 misses only the second overwrite.
-Imports tests/reproducers/reboots.
 """
 import subprocess
 import sys

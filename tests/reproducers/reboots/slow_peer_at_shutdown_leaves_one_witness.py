@@ -1,7 +1,7 @@
 """A peer that answers 100 ms late during a shutdown counts as dead, so the loss of one machine stops the set.
 
 Server 2 is paused for 0.5 s while server 0 shuts down. Server 1 dies during the reboot. Servers 0 and 2 and
-the spare then run with intact disks. The control omits the pause. Imports tests/reproducers/reboots.
+the spare then run with intact disks. The control omits the pause.
 """
 import signal
 import time

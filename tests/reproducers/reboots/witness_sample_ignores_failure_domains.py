@@ -2,7 +2,6 @@
 
 The members are in rack0 to rack2, as are 15 spares, and one spare is in rack3. All of them run. In each round
 server 0 reboots, and server 1 is down when it returns. In the control all spares are in rack3.
-Imports tests/reproducers/reboots.
 """
 from reboot_cluster import IS_CONTROL, Cluster, log, run_script, wait_until
 
