@@ -59,9 +59,10 @@ class GateRecovery {
         CO_RETURN_IF_ERROR(co_await FetchSlotMap(set_index));
     }
     if (const size_t set_count = LoadAdoptedSetCount(context_.replica.store);
-        cluster_.GetSetCount() < set_count)
+        cluster_.GetSetCount() < set_count) {
       co_return MakeError(EAGAIN, "its configuration lacks some of the {} sets with which it was adopted",
                           set_count);
+    }
     if (cluster_.LacksSets()) co_return MakeError(EAGAIN, "a slot is on a set that the layout lacks");
     std::vector<SlotLocation> locations;
     TaskGroup checks(context_.scheduler);
