@@ -73,3 +73,6 @@ No test's limit, timing, workload or seed changed.
 
 The scripts of bugs run in their own mount, network and PID namespaces, so a timeout leaves nothing behind. A strict expected failure for each would refuse a run whenever one of them missed its race,
 so an open bug's script gets three attempts to show, and a failed set-up is a skip that the run lists at its end.
+
+Timed on a machine with load averages of 50 to 200, the 150 light scripts take about 5,800 s in all and the 24 heavy ones 3,100 s. They run 20 and 8 at a time, side by side: 39 scripts of fixed bugs all passed at load averages of 70 to 1,000.
+Whether an open heavy script shows depends on the machine's speed, so those count as races. Scripts of fixed bugs that took over 100 s and had a simulator test were not kept, except those of erasure.
