@@ -12,6 +12,7 @@ The outage of a drained set failed `execve`, and a cancelled drain stalled relea
 - The source writes the union of two replicas' reported ids into the destination's gate, and shrinks it as clients move their reports. The collector, announced unlinks and executables consult that list.
 - That runs in its own task, also during a pause. An erasure skips a release whose gate has changed.
 - The destination ends the period itself 5.5 minutes after it has seen the source removed, or if the source has lost the move. `rebalance wait` counts those slots.
+- A source that awaits `repair` may have lost reports, so it neither shrinks a list nor ends a period. `simulator --recoveries` found that with seed 10202: a restored source made its destination delete an open file.
 
 Importing the reports into the destination's table with the seal would need a feature level and a second code path until finalization. It would also need a rule for when a client's own report supersedes the imported one.
 The list only narrows the flag, so an older server that ignores it keeps too much, never too little.

@@ -37,6 +37,8 @@ foreach(rule TwoWitnesses ImageTakesHigherVersion AbortDiscardsWitnesses CommitC
   set_tests_properties(simulation.moves_detect_removal_of_${rule} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")
 endforeach()
 add_simulation_test(recoveries --recoveries --count 120)
+# A restored source had lost the report of an open file, and ended its grace period.
+add_simulation_test(recoveries_regression --recoveries --seed 10202 --count 1)
 foreach(rule ErasureIsRecorded ReleaseReadsOwnerGate ReturnedSlotAwaitsRepair)
   add_simulation_test(recoveries_detect_removal_of_${rule} --recoveries --disable ${rule} --count 2000 --max-failures 1)
   set_tests_properties(simulation.recoveries_detect_removal_of_${rule} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed")

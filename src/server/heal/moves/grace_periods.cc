@@ -5,6 +5,7 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "client/health/pending_repair.h"
 #include "rpc/call.h"
 #include "server/heal/moves/gate_changes.h"
 
@@ -15,11 +16,17 @@ constexpr size_t kMaxConcurrentExpiries = 32;
 
 std::optional<std::vector<FileId>> ListFilesOfMovedSlot(const HealContext& context, Slot slot,
                                                         size_t max_count) {
-  if (context.replica.gates.GetState(slot) != GateState::kMoved) return std::nullopt;
+  if (context.replica.gates.GetState(slot) != GateState::kMoved || MayHaveLostReports(context))
+    return std::nullopt;
   return context.open_files.ListOpenFiles(slot, max_count);
 }
 
 }  // namespace
+
+bool MayHaveLostReports(const HealContext& context) {
+  const ReplicaMetadata& metadata = context.replica.identity.GetMetadata();
+  return metadata.needs_repair_mark || AwaitsRepair(metadata.membership);
+}
 
 std::vector<Slot> ListClosedSlots(const HealContext& context, std::vector<Slot> slots) {
   std::erase_if(slots, [&](Slot slot) { return !ListFilesOfMovedSlot(context, slot, 0); });

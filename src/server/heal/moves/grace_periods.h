@@ -10,6 +10,8 @@
 
 namespace mendfs {
 
+// A set that has been rolled back closes no slot until `repair`, as it deletes no orphan of its own.
+bool MayHaveLostReports(const HealContext& context);
 // They answer the requests of the same names.
 std::vector<Slot> ListClosedSlots(const HealContext& context, std::vector<Slot> slots);
 std::vector<ReportedFiles> ListReportedFiles(const HealContext& context, const std::vector<Slot>& slots);

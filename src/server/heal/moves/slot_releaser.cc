@@ -104,6 +104,11 @@ Task<> SlotReleaser::UpdateGracePeriods(size_t /*destination_index*/, Releases r
       updates.Spawn(UpdateGracePeriod(release, std::nullopt));
       continue;
     }
+    if (MayHaveLostReports(context_.heal)) {
+      release->grace_period_error = fmt::format("set {} awaits `mendfs repair`", context_.GetOwnSetIndex());
+      updates.Spawn(EndGracePeriodIfOver(release));
+      continue;
+    }
     release->grace_period_error = "a client has not yet reported its open files to the new set";
     if (const auto found = files.find(release->move.slot);
         found != files.end() && found->second != release->kept_file_ids)
@@ -130,6 +135,18 @@ Task<> SlotReleaser::UpdateGracePeriod(std::shared_ptr<Release> release,
     release->grace_period_error.clear();
     co_await FinishIfComplete(release);
   }
+}
+
+// The state that this set has lost may have ended it.
+Task<> SlotReleaser::EndGracePeriodIfOver(std::shared_ptr<Release> release) {
+  const size_t set_index = release->move.destination_index;
+  const ClusterMap& map = context_.GetCluster().map;
+  if (!map.IsSetRemoved(set_index)) {
+    const Result<SlotGate> gate =
+        co_await ReadChosenGate(context_.GetRegisters(set_index), map, set_index, release->move.slot);
+    if (!gate || (gate->keeps_orphans && gate->arrival_move_id == release->move.move_id)) co_return;
+  }
+  co_await UpdateGracePeriod(std::move(release), std::nullopt);
 }
 
 // The destination may have passed a slot on, or have lost it in a recovery.

@@ -40,6 +40,7 @@ class SlotReleaser {
   Task<> UpdateGracePeriods(size_t destination_index, Releases releases);
   // Without `file_ids`, ends it.
   Task<> UpdateGracePeriod(std::shared_ptr<Release> release, std::optional<std::vector<FileId>> file_ids);
+  Task<> EndGracePeriodIfOver(std::shared_ptr<Release> release);
   Task<> EraseSlots(size_t destination_index, Releases releases);
   Task<> EraseSlotsOfOwner(size_t owner_index, Releases releases);
   Task<Result<>> CheckOwner(const Release& release, size_t owner_index);
