@@ -91,9 +91,10 @@ class StoreService {
     seal.Spawn(seal_log());
     const Duration timeout = kSealStallFactor * options_.timing.disk_stall_timeout;
     while (!interruption_) {
-      if (store_->GetSyncLatency().pending >= timeout)
+      if (store_->GetSyncLatency().pending >= timeout) {
         co_return MakeUnsealedError(
             {ETIMEDOUT, fmt::format("the disk has completed no write for {} s", timeout / 1s)});
+      }
       co_await interrupted_.Wait(scheduler_.GetTime() + options_.timing.digest_interval);
     }
     co_return interruption_->is_store_failure ? MakeUnsealedError(interruption_->error)
