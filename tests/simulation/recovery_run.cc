@@ -80,6 +80,7 @@ class RecoveryRun final : public TestHooks {
 
   std::vector<SimulatedServer*> GetMembers(size_t set_index) {
     std::vector<SimulatedServer*> members;
+    members.reserve(kReplicaCount);
     for (size_t index = 0; index < kReplicaCount; ++index)
       members.push_back(&cluster_.servers[set_index * kReplicaCount + index]);
     return members;
@@ -255,6 +256,7 @@ class RecoveryRun final : public TestHooks {
     for (SimulatedServer& server : cluster_.servers) server.Crash(CrashType::kProcess);
     operator_.Restart(CrashType::kProcess);
     std::vector<std::vector<SimulatedServer*>> sets;
+    sets.reserve(kRecoverySetCount);
     for (size_t set_index = 0; set_index < kRecoverySetCount; ++set_index)
       sets.push_back(GetMembers(set_index));
     for (size_t index = 0; index < backup_->set_indexes.size(); ++index) {

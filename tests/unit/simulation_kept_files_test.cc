@@ -75,8 +75,8 @@ TEST_P(KeptFilesTest, GracePeriodEndsAfterTheForcedRemovalOfItsSource) {
   const auto scenario = [&]() -> Task<> {
     co_await OpenFileAndFreeze();
     co_await MoveSlots(admin_, {GetFileSlot(file_id_)}, 0);
-    for (size_t index = 0; index < kReplicaCount; ++index)
-      GetMember(kFileSet, index).Crash(CrashType::kProcess);
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index)
+      GetMember(kFileSet, replica_index).Crash(CrashType::kProcess);
     EXPECT_TRUE(co_await Unlink(admin_, {}, location_));
     // The silent client may have reported to the source until its removal.
     co_await Sleep(10min);
@@ -96,8 +96,8 @@ TEST_P(KeptFilesTest, GracePeriodEndsAfterTheForcedRemovalOfItsSource) {
 
 TEST_P(KeptFilesTest, ReportOnFullDisksSurvivesARestart) {
   const auto scenario = [&]() -> Task<> {
-    for (size_t index = 0; index < kReplicaCount; ++index)
-      GetMember(kFileSet, index).disk.SetFilledByOtherProgram(true);
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index)
+      GetMember(kFileSet, replica_index).disk.SetFilledByOtherProgram(true);
     co_await Sleep(5s);
     // Uses up the share of the log in which reports are still saved.
     const FileId other_id = MakeFileId(1, 1, GetFileSlot(file_id_));
@@ -109,11 +109,11 @@ TEST_P(KeptFilesTest, ReportOnFullDisksSurvivesARestart) {
       co_await admin_.open_files.ConfirmClose(other_id);
     }
     co_await OpenFileAndFreeze();
-    for (size_t index = 0; index < kReplicaCount; ++index)
-      GetMember(kFileSet, index).Crash(CrashType::kProcess);
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      GetMember(kFileSet, index).disk.SetFilledByOtherProgram(false);
-      GetMember(kFileSet, index).Start();
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index)
+      GetMember(kFileSet, replica_index).Crash(CrashType::kProcess);
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+      GetMember(kFileSet, replica_index).disk.SetFilledByOtherProgram(false);
+      GetMember(kFileSet, replica_index).Start();
     }
     EXPECT_TRUE(co_await WaitForHeal(admin_));
     EXPECT_TRUE(co_await Unlink(admin_, {}, location_));
@@ -133,10 +133,12 @@ TEST_P(KeptFilesTest, OpenCancelsADeletionThatHasBeenDecided) {
     }));
     EXPECT_TRUE(co_await Unlink(admin_, {}, location_));
     co_await Sleep(9500ms);
-    for (size_t index = 0; index < kReplicaCount; ++index) GetMember(0, index).host.SetFrozen(true);
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index)
+      GetMember(0, replica_index).host.SetFrozen(true);
     co_await hooks_.WaitForBranch("collector asks the set of a revived name");
     EXPECT_TRUE(co_await OpenFile());
-    for (size_t index = 0; index < kReplicaCount; ++index) GetMember(0, index).host.SetFrozen(false);
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index)
+      GetMember(0, replica_index).host.SetFrozen(false);
     co_await Sleep(30s);
     EXPECT_EQ(co_await FileExists(file_id_), !GetParam());
   };

@@ -23,10 +23,11 @@ TEST_P(RemovedRestoredSetTest, OnlyAnAdoptedStoreOutlastsTheRemovalOfItsSet) {
     while (GetSlot(MakeEntryKey(kRootId, location.name)) % 2 != 1) location.name += "x";
     const Key key = MakeInodeKey(co_await MakeFile(location, "frame"));
     EXPECT_TRUE(co_await WaitForHeal(admin_));
-    for (size_t index = 0; index < kReplicaCount; ++index) co_await GetMember(1, index).ShutDown();
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      if (GetParam()) co_await AdoptStore(GetMember(1, index));
-      GetMember(1, index).Start();
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index)
+      co_await GetMember(1, replica_index).ShutDown();
+    for (size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+      if (GetParam()) co_await AdoptStore(GetMember(1, replica_index));
+      GetMember(1, replica_index).Start();
     }
     EXPECT_TRUE(co_await WaitForHeal(admin_));
     // It lists none of the servers as removed, as if spares had replaced them after the backup.

@@ -498,6 +498,8 @@ TEST_P(SimulatedGateRuleTest, RebuiltReplicaRedirects) {
   const auto scenario = [&]() -> Task<> {
     co_await MoveSlot();
     EXPECT_TRUE(co_await WaitForMoves(session_));
+    // Otherwise heal may bring the gate, because its last change is still pending.
+    EXPECT_TRUE(co_await WaitForHeal(session_));
     const bool has_rule = SelectRule(SafetyRule::kLearnerCopiesGate);
     SimulatedServer& server = *GetServers(kSource)[0];
     server.Crash(CrashType::kProcess);
