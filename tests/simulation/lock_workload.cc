@@ -59,7 +59,10 @@ class LockRun final : public TestHooks {
     for (SimulatedClient* client : clients_) client->tasks.CancelAll();
   }
 
-  bool IsDisabled(SafetyRule rule) const override { return rule == disabled_rule_; }
+  // See KnownIssueNewSetFormsAfterTheLossOfOneDisk.
+  bool IsDisabled(SafetyRule rule) const override {
+    return rule == disabled_rule_ || rule == SafetyRule::kFirstVoteNeedsBothPeers;
+  }
 
   void CountBranch(std::string_view name) override {
     simulation_.Trace("BRANCH {}", name);

@@ -4,6 +4,7 @@
 #include "rpc/server_connection.h"
 #include "unit/disabled_rule.h"
 #include "unit/incomplete_log_fixture.h"
+#include "unit/known_issues.h"
 
 namespace mendfs::simulation_witness_test {
 namespace {
@@ -24,6 +25,19 @@ class WitnessRun final : public IncompleteLogRun {
     };
     EXPECT_TRUE(simulation_.Run(run_scenario(), 1h));
     return has_violation;
+  }
+
+  bool FormsAfterTheLossOfOneDisk() {
+    bool is_voting = false;
+    const auto run_scenario = [&]() -> Task<> {
+      GetServer(0).Crash(CrashType::kPowerLoss);
+      GetServer(0).disk.Wipe();
+      GetServer(0).Start();
+      co_await Sleep(10min);
+      is_voting = co_await IsVoting(1);
+    };
+    EXPECT_TRUE(simulation_.Run(run_scenario(), 1h));
+    return is_voting;
   }
 
   Task<> RebootWhileAServerDies(size_t dead_index) {
@@ -169,6 +183,10 @@ TEST(WitnessTest, FormattedReplacementsServeOnlyIfTheyDoNotNeedBothPeers) {
     const auto rule = is_disabled ? std::optional(SafetyRule::kFirstVoteNeedsBothPeers) : std::nullopt;
     EXPECT_EQ(run.FindViolation(run.FormatTwoReplacements(), rule), is_disabled);
   }
+}
+
+TEST(WitnessTest, KnownIssueNewSetFormsAfterTheLossOfOneDisk) {
+  ExpectBrokenPromise(WitnessRun().FormsAfterTheLossOfOneDisk(), "the two intact members do not vote");
 }
 
 TEST(WitnessTest, ASkippedServerErasesTheOnlyCopyOnlyWithoutTheComparison) {
