@@ -16,7 +16,7 @@ After a restore of all sets, a spare's newer slot map made one set erase slots t
 `LeaveRemovedSet` and `CheckRelease` erased a store because a layout had removed its set. After a restore, that layout can be of the abandoned history. An adopted store that still holds slots is now kept. I found this by reading. `RemovedRestoredSetTest` covers the first of the two.
 
 **Limits.** An older mover sets no `erased_move_id`, so the first symptom remains possible until the sources run this release. Two copies of a slot are never merged: if a set is restored to a state that is older than its owner's, or owns a slot of which its survivor missed imports,
-the owner's state wins, as for any rollback. A spare of an abandoned history still spreads its layout, so the manual has the operator empty it.
+the owner's state wins, as for any rollback. [Two rarer losses](../recoveries-in-the-simulator.md#what-it-found) are still open. A spare of an abandoned history still spreads its layout, so the manual has the operator empty it.
 
 **Tests.** `simulator --recoveries` fails without `ErasureIsRecorded` or `ReleaseReadsOwnerGate`. The scripts `gates/restored_import_is_erased.py` and `protocol/restored_sets_erase_their_only_copy.py` pass.
 The simulator also found that a restored destination kept its grace period for ever if the slot had begun to return to its source. Gate recovery now ends it.
