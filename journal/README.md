@@ -155,6 +155,7 @@ To follow the design from its start, read [registers](register-protocol.md), [na
 - [Tests on real processes that fail rarely](flaky-tests.md)
 - [The test of a listing beside tombstones](listing-duration-test.md)
 - [Slot moves in the simulator](moves-in-the-simulator.md)
+- [The simulator combines moves with recoveries](recoveries-in-the-simulator.md)
 - [Testing power loss](power-loss.md)
 - [The black-box promise check](promise-check.md)
 - [The rate test of a busy rebuild depended on its schedule](rebuild-rate-test.md)

@@ -252,6 +252,7 @@ Each entry records a bug: how it was found, its cause, and its fix or the attemp
 - [A server died of SIGBUS on its watermark](watermark-sigbus.md)
 - [A formatted disk finalized an upgrade, or served an empty set](formatted-stores.md)
 - [The death of one machine stopped a rebooting peer](reboot-beside-dead-witness.md)
+- [A rolled-back disk votes beside a peer whose disk has failed](rollback-beside-a-failed-peer.md)
 - [Commands gave up acknowledged writes, and one wait had no end](skipped-and-adopted-stores.md)
 - [A shutdown gave up its seal](unsealed-shutdowns.md)
 

@@ -27,6 +27,8 @@ class FaultInjector {
   // Returns when the workload has finished and all faults have ended.
   Task<> Run();
   bool HasDamagedDisk() const { return has_damaged_disk_; }
+  // The server on `host` may have lost a write that only one peer holds, so it is the damaged one of its set.
+  void RecordLostKeys(const SimulatedHost& host);
 
  private:
   using Fault = Task<> (FaultInjector::*)(size_t server_index);

@@ -5,6 +5,14 @@
 
 namespace mendfs {
 
+void FaultInjector::RecordLostKeys(const SimulatedHost& host) {
+  for (size_t index = 0; index < cluster_.servers.size(); ++index) {
+    if (&cluster_.servers[index].host != &host) continue;
+    SetState& set = sets_[scenario_.spare_use == SpareUse::kNone ? index / kReplicaCount : 0];
+    if (!set.damaged_server_index) set.damaged_server_index = index;
+  }
+}
+
 // A server that is still running after the timeout loses its power, as with a service manager.
 Task<> FaultInjector::PowerOffCleanly(SimulatedServer& server) {
   TaskScope shutdown;

@@ -7,6 +7,7 @@
 #include "server/replica/lost_keys.h"
 #include "tools/admin/repair_tree.h"
 #include "tools/admin/server_statuses.h"
+#include "tools/admin/wait_for_heal.h"
 
 namespace mendfs {
 namespace {
@@ -42,6 +43,15 @@ Task<Result<>> AcceptLostKeys(SimulatedServer& server) {
   co_return {};
 }
 
+Task<> RunRepair(SimulatedClient& administrator, Result<>& verdict) {
+  Session& session = administrator.GetSession();
+  const TreeRepairOptions options{.report_problem = [&](const std::string& path, std::string_view problem) {
+    verdict = MakeError(EUCLEAN, "repair: {}: {}", path, problem);
+  }};
+  while (!co_await RepairTree(session, options))
+    co_await administrator.host.Sleep(session.cluster.timing.round_timeout);
+}
+
 }  // namespace
 
 Task<bool> AreAllLostKeysDamaged(SimulatedClient& administrator, SimulatedServer& server) {
@@ -73,11 +83,12 @@ Task<> RecoverLostKeys(SimulatedClient& administrator, SimulatedServer& server, 
   // `repair` sees the mark only then.
   while (std::ranges::none_of(co_await GetServerStatuses(session), is_voting))
     co_await administrator.host.Sleep(session.cluster.timing.round_timeout);
-  const TreeRepairOptions options{.report_problem = [&](const std::string& path, std::string_view problem) {
-    verdict = MakeError(EUCLEAN, "repair after the loss of an undecided write: {}: {}", path, problem);
-  }};
-  while (!co_await RepairTree(session, options))
-    co_await administrator.host.Sleep(session.cluster.timing.round_timeout);
+  co_await RunRepair(administrator, verdict);
+}
+
+Task<> RepairAfterHeal(SimulatedClient& administrator, Result<>& verdict) {
+  verdict = co_await WaitForHeal(administrator.GetSession());
+  if (verdict) co_await RunRepair(administrator, verdict);
 }
 
 }  // namespace mendfs

@@ -1,4 +1,4 @@
-// The operator's part when a server refuses files whose undecided write has only a damaged copy.
+// The operator's part when a server refuses files, or asks for `repair`.
 #pragma once
 
 #include "support/simulated_cluster.h"
@@ -12,5 +12,8 @@ Task<bool> AreAllLostKeysDamaged(SimulatedClient& administrator, SimulatedServer
 // `mendfs server recover-keys --accept-data-loss`, and then `mendfs repair`, which must find no problem.
 // Stores each error in `verdict` at once, because the end of the run cancels the task.
 Task<> RecoverLostKeys(SimulatedClient& administrator, SimulatedServer& server, Result<>& verdict);
+
+// `mendfs repair`, as `status` asks after a rollback that was detected late. It must find no problem.
+Task<> RepairAfterHeal(SimulatedClient& administrator, Result<>& verdict);
 
 }  // namespace mendfs

@@ -1,5 +1,7 @@
 #include "simulation/run.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
 #include <set>
@@ -80,7 +82,10 @@ class Run final : public TestHooks {
     fault_trigger_.NotifyAll();
     if (moves_) moves_->ObserveBranch(name);
     if (name == kTakeoverBranch) takeover_.NotifyAll();
-    if (name == kBlockedFileBranch) blocked_hosts_.insert(simulation_.GetRunningHost());
+    if (name == kBlockedFileBranch) {
+      blocked_hosts_.insert(simulation_.GetRunningHost());
+      if (injector_ != nullptr) injector_->RecordLostKeys(*simulation_.GetRunningHost());
+    }
     if (name == kAbandonedStampBranch)
       restamp_index_ = std::min(restamp_index_, recorder_.GetNextEventIndex());
   }
@@ -173,6 +178,8 @@ class Run final : public TestHooks {
     Workload workload(simulation_, cluster_, scenario_, recorder_, fault_trigger_);
     FaultInjector injector(simulation_, cluster_, administrator_, scenario_, workload, recorder_.GetHistory(),
                            fault_trigger_, takeover_, moves_ ? &*moves_ : nullptr);
+    injector_ = &injector;
+    const absl::Cleanup reset_injector = [this] { injector_ = nullptr; };
     TaskScope recovery;
     recovery.Spawn(RecoverBlockedFiles(injector));
     TaskGroup moves(administrator_.host);
@@ -210,12 +217,15 @@ class Run final : public TestHooks {
       verdict = CheckDirectoryTimes(recorder_.GetHistory(), workload.GetObservations(), restamp_index_);
     if (verdict && scenario_.spare_use != SpareUse::kNone)
       co_await WaitUntilSparesAreFree(administrator_.GetSession());
+    if (verdict && event_counts_.contains("rollback detected after its votes"))
+      co_await RepairAfterHeal(administrator_, verdict);
     if (verdict) verdict = co_await RunFinalCheck(administrator_.GetSession(), recorder_);
     if (verdict && moves_)
       verdict = co_await CheckCommandsInNewSessions(cluster_, administrator_.GetSession());
   }
 
   RunOptions options_;
+  FaultInjector* injector_ = nullptr;  // Set while RunPhases runs.
   Simulation simulation_;
   Scenario scenario_;
   SimulatedCluster cluster_;
