@@ -22,3 +22,7 @@ The first comparison took a higher version for proof, but the repair of a laggin
 
 **Test.** `commands_give_up_writes_without_flag.py`, `wait_cannot_be_ended_during_replacement.py` (which gained the flag), and the two `WitnessTest.ASkippedServer` tests.
 **Cost.** One full scan by a skipped server. Under load, one that is replaced usually keeps its store until an operator empties it.
+
+## The simulator's operator
+
+A skipped server that a spare has replaced cannot prove that its peers had a record which clients have overwritten since. It keeps its store and asks for an operator even if no disk has lost a write: in 2 of 5,000 ordinary seeds and 2 of 800 with moves. The final check waited for that spare for ever. Its operator now empties the directory, as the status says, and the history check still requires every acknowledged write.

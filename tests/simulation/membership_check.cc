@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "tools/admin/server_statuses.h"
 
 namespace mendfs {
@@ -16,12 +17,26 @@ void MembershipObserver::ObserveRequest(const Buffer& message) {
     verdict_ = MakeError(EUCLEAN, "epoch {} of set {} has two memberships", membership.epoch, set_index);
 }
 
-Task<> WaitUntilSparesAreFree(Session& session) {
+Task<> WaitUntilSparesAreFree(SimulatedCluster& cluster, Session& session) {
   const auto is_free = [](const ServerReport& spare) {
     return spare.status && spare.status->state == ReplicaState::kSpare;
   };
-  while (!std::ranges::all_of((co_await GetClusterReports(session)).spares, is_free))
+  const auto reports_unshared_change = [](const Incident& incident) {
+    return incident.cause.starts_with("has changes that set");
+  };
+  while (true) {
+    const std::vector<ServerReport> spares = (co_await GetClusterReports(session)).spares;
+    if (std::ranges::all_of(spares, is_free)) co_return;
+    for (const ServerReport& spare : spares) {
+      if (!spare.status || std::ranges::none_of(spare.status->incidents, reports_unshared_change)) continue;
+      CountBranch("operator empties a skipped store");
+      SimulatedServer& server = cluster.servers[spare.server_index];
+      server.Crash(CrashType::kProcess);
+      server.disk.Wipe();
+      server.Start();
+    }
     co_await session.scheduler.Sleep(session.cluster.timing.survey_interval);
+  }
 }
 
 }  // namespace mendfs

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/session.h"
+#include "support/simulated_cluster.h"
 
 namespace mendfs {
 
@@ -20,6 +21,7 @@ class MembershipObserver {
 };
 
 // Returns once every server outside the sets is a free spare: no claim or retirement lasts for ever.
-Task<> WaitUntilSparesAreFree(Session& session);
+// The operator empties the directory of a skipped server whose status asks for that. No checker excuses it.
+Task<> WaitUntilSparesAreFree(SimulatedCluster& cluster, Session& session);
 
 }  // namespace mendfs

@@ -216,7 +216,7 @@ class Run final : public TestHooks {
     if (verdict)
       verdict = CheckDirectoryTimes(recorder_.GetHistory(), workload.GetObservations(), restamp_index_);
     if (verdict && scenario_.spare_use != SpareUse::kNone)
-      co_await WaitUntilSparesAreFree(administrator_.GetSession());
+      co_await WaitUntilSparesAreFree(cluster_, administrator_.GetSession());
     if (verdict && event_counts_.contains("rollback detected after its votes"))
       co_await RepairAfterHeal(administrator_, verdict);
     if (verdict) verdict = co_await RunFinalCheck(administrator_.GetSession(), recorder_);
