@@ -47,12 +47,12 @@ A sixth of the general seeds write in pieces, with gaps, seek-back writes, trunc
 | `kAuditComparesSizes` | 18 | `fsck` finds a short blob |
 | `kMergeKeepsGrowingEdit` | 190 | a read misses an append |
 | `kComparisonSeesAppends` | scripted | a repack undoes an append |
-| `kFailureClosesBlob` | 535 | a read returns the bytes of a failed write |
+| `kFailureClosesBlob` | scripted | a read returns the bytes of a failed write |
 | `kBlobsNeverShrink` | scripted | a late copy cuts an acknowledged append |
 
 The general faults did not find the last two within a minute. A retry sends the same bytes, so the write must fail for good, and its one holder must then miss the next prepare: that is now a fault of its own.
 A shorter write needs a copy that a rewrite overtakes, which `simulation_growing_blob_test.cc` arranges.
-Even with that fault, `kFailureClosesBlob` is rare: a later schedule needed 1,763 seeds. Seed 388 found `kComparisonSeesAppends` once, but a later search of about 2,000 did not, so it is scripted too.
+Even with that fault, `kFailureClosesBlob` is rare: one schedule needed 535 seeds, another 1,763, and a third found nothing in 9 minutes on 4 threads, so it is scripted. Seed 388 found `kComparisonSeesAppends` once, but a later search of about 2,000 did not, so it is scripted too.
 
 ## Cost
 

@@ -55,6 +55,8 @@ file(STRINGS ${PROJECT_SOURCE_DIR}/src/base/test_hooks.h rules REGEX "^  k[A-Za-
 list(TRANSFORM rules REPLACE "^  k([A-Za-z]+),$" "\\1")
 # Random seeds rarely detect this one. simulation_quorum_clock_test.cc does.
 list(REMOVE_ITEM rules TimersStopWithoutQuorum)
+# The same holds for this one and simulation_growing_blob_test.cc.
+list(REMOVE_ITEM rules FailureClosesBlob)
 # Arbitrary fields can also abort the process, or keep it busy, before a checker sees them. That is no detection, so
 # each seed has its own process.
 list(REMOVE_ITEM rules VerifyMessageChecksum)

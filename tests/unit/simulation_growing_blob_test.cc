@@ -179,6 +179,39 @@ TEST_P(GrowingBlobRuleTest, LateCopyOfAPrefixKeepsAnAcknowledgedAppend) {
   RunScenario(scenario());
 }
 
+TEST_P(GrowingBlobRuleTest, BytesOfAFailedAppendAreNeverRead) {
+  const bool is_rule_disabled = GetParam();
+  if (is_rule_disabled) hooks_.rule = SafetyRule::kFailureClosesBlob;
+  const auto scenario = [&]() -> Task<> {
+    co_await AppendPieces(2, 20ms);
+    // Only server 0 accepts the failed append.
+    for (const size_t index : {1, 2}) GetServer(index).Crash(CrashType::kProcess);
+    const std::string failed_bytes(kPieceBytes, '!');
+    EXPECT_FALSE(
+        co_await Write(writer_.GetSession(), {}, file_id_, content_.size(), Buffer::Copy(failed_bytes)));
+    EXPECT_EQ((co_await FetchStatus(0)).blob_bytes, content_.size() + kPieceBytes);
+    // The next append has the same range, and its prepare misses server 0.
+    GetServer(0).Crash(CrashType::kProcess);
+    for (const size_t index : {1, 2}) GetServer(index).Start();
+    co_await Sleep(30s);  // The writer reconnects.
+    co_await AppendPieces(1);
+    GetServer(0).Start();
+    EXPECT_TRUE(co_await WaitForHeal(session_));
+
+    ReplicaSet& set = session_.cluster.GetSet(0);
+    const Key key = MakeInodeKey(file_id_);
+    const ReadRequest read{.key = key};
+    const ReadReply reply = (co_await CallReplica(set, 0, read)).value();
+    FetchBlobsRequest fetch;
+    fetch.prefixes.push_back(
+        MakeBlobPrefix(key, DecodeValue(key, reply.record.value).value().new_blobs.at(0)));
+    const auto blobs = (co_await CallReplica(set, 0, fetch)).value();
+    EXPECT_EQ(blobs.at(0).value().GetView().ends_with(failed_bytes), is_rule_disabled);
+    if (!is_rule_disabled) co_await ExpectBlobCount(2);
+  };
+  RunScenario(scenario());
+}
+
 TEST_P(GrowingBlobRuleTest, ConditionalWriteFailsIfAnAppendHasChangedItsRange) {
   const bool is_rule_disabled = GetParam();
   if (is_rule_disabled) hooks_.rule = SafetyRule::kComparisonSeesAppends;
